@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -82,7 +84,7 @@ func CheckSetup(ctx context.Context, path string) []Finding {
 		findings, newFinding("manifest", fmt.Sprintf("sequence %d, %d hospitals, digest %s",
 			manifest.Sequence, len(manifest.Hospitals), manifest.GetDigest()), nil), checkCertificate(loaded),
 		newFinding("private key", "only this user can read it", config.CheckPrivatePath(loaded.PrivateKeyPath)),
-		checkDataDirectory(loaded.Agent.DataDirectory), checkDaemon(ctx, loaded.Agent.SocketPath),
+		checkDataDirectory(loaded.Agent.DataDirectory), checkDaemon(ctx, loaded.Agent.SocketPath, loaded.Identity.GetPrincipal()),
 	)
 
 	dialer := loaded.NewDialer()
@@ -164,7 +166,7 @@ func checkDataDirectory(directory string) Finding {
 }
 
 // checkDaemon waits up to checkTimeout for a daemon that is starting.
-func checkDaemon(ctx context.Context, path string) Finding {
+func checkDaemon(ctx context.Context, path string, expected identity.Principal) Finding {
 	if err := checkSocketPath(path); err != nil {
 		return newFinding("daemon", "", err)
 	}
@@ -180,11 +182,19 @@ func checkDaemon(ctx context.Context, path string) Finding {
 	defer conn.Close()
 	// The kernel accepts connections for a suspended process. A running one refuses an empty request.
 	err = errors.Join(conn.SetDeadline(time.Now().Add(checkTimeout)), writeFrame(conn, nil, nil))
+	var header struct{ Principal string }
 	if err == nil {
-		_, err = conn.Read(make([]byte, 1))
+		err = binary.Read(conn, binary.LittleEndian, new([2]uint32))
+	}
+	if err == nil {
+		err = json.NewDecoder(conn).Decode(&header)
 	}
 	if err != nil {
 		return Finding{"daemon", SeverityFailed, "does not answer: " + err.Error(), "restart 'pomona agent'"}
+	}
+	// A daemon of an earlier release reports no principal.
+	if header.Principal != "" && header.Principal != expected.String() {
+		return Finding{"daemon", SeverityFailed, fmt.Sprintf("runs as %s, expected %s", header.Principal, expected), "restart 'pomona agent'"}
 	}
 	return newFinding("daemon", "listening on "+path, nil)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -59,12 +60,23 @@ func TestCheckDaemon(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "d", "s")
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if finding := checkDaemon(ctx, path); finding.Severity != SeverityFailed {
+	if finding := checkDaemon(ctx, path, identity.Principal{}); finding.Severity != SeverityFailed {
 		t.Errorf("without a socket: finding is %+v, expected a failure", finding)
 	}
 	defer testutil.Must(net.Listen("unix", path)).Close()
-	if finding := checkDaemon(t.Context(), path); !strings.HasPrefix(finding.Detail, "does not answer") {
+	if finding := checkDaemon(t.Context(), path, identity.Principal{}); !strings.HasPrefix(finding.Detail, "does not answer") {
 		t.Errorf("with a listener that never accepts: finding is %+v, expected \"does not answer\"", finding)
+	}
+}
+
+func TestCheckFailsForADaemonWithAnEarlierName(t *testing.T) {
+	t.Parallel()
+	loaded := startTestCluster(t).agents[0].config
+	renamed := loaded.Identity.GetPrincipal()
+	renamed.Name += "-2"
+	finding := checkDaemon(t.Context(), loaded.Agent.SocketPath, renamed)
+	if finding.Severity != SeverityFailed || !strings.HasPrefix(finding.Detail, "runs as") {
+		t.Errorf("finding is %+v, expected a failure that names the daemon's principal", finding)
 	}
 }
 

@@ -40,6 +40,7 @@ type daemon struct {
 	ledger        *client.Ledger
 	approvals     *approval.Store
 	tokenEncoding identity.TokenEncoding
+	principal     identity.Principal
 	// goroutines counts the sessions and runners.
 	goroutines sync.WaitGroup
 
@@ -71,6 +72,7 @@ func Run(ctx context.Context, loaded *config.Config) error {
 	}
 	daemon := &daemon{
 		approvals:      approvals,
+		principal:      loaded.Identity.GetPrincipal(),
 		tokenEncoding:  loaded.Identity.GetManifest().TokenEncoding,
 		runnersByStudy: map[string]*runner{},
 	}

@@ -55,7 +55,7 @@ func (agent *testAgent) start(t *testing.T) {
 		testutil.RequireNoError(t, <-result)
 	})
 	testutil.WaitUntil(t, "the agent listens", func() bool {
-		return checkDaemon(t.Context(), agent.config.Agent.SocketPath).Severity == SeverityOK
+		return checkDaemon(t.Context(), agent.config.Agent.SocketPath, agent.config.Identity.GetPrincipal()).Severity == SeverityOK
 	})
 }
 

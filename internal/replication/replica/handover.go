@@ -134,7 +134,9 @@ func (replica *Replica) tickStalls() (stallDuration time.Duration) {
 		if replica.taskCounts[queue] > 0 && (queue != QueueCheckpoint || replica.hasBacklog()) {
 			replica.stallTickCounts[queue]++
 		}
-		if tickCount := replica.stallTickCounts[queue]; tickCount >= minStallTicks[queue] {
+		// A follower reports every stall that is not much shorter than one which its leader counts.
+		if tickCount := replica.stallTickCounts[queue]; tickCount >= minStallTicks[queue] ||
+			!replica.isLeader() && slowFactor*tickCount >= minStallTicks[queue] {
 			stallDuration = max(stallDuration, time.Duration(tickCount)*TickInterval)
 		}
 	}

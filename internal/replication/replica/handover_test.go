@@ -162,3 +162,14 @@ func TestLeaderThatCommitsNothingStartsAnElection(t *testing.T) {
 		group.tickCount += commitPenaltyTicks
 	}
 }
+
+func TestFollowerReportsAStallJustBelowTheLeadersThreshold(t *testing.T) {
+	group, tickCount := newScriptedGroup(t), minStallTicks[QueueLog]-1
+	group.countTask(QueueLog, func() {})
+	for range tickCount {
+		group.measureLatency()
+	}
+	if expected := time.Duration(tickCount) * TickInterval; group.handover.latency != expected {
+		t.Errorf("latency is %v, expected %v", group.handover.latency, expected)
+	}
+}

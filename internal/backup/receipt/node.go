@@ -20,8 +20,11 @@ const creationFileName = ".created"
 const firstStartFileName = "receipts.first-start"
 
 const (
-	copyTimeout         = time.Second
-	maxPendingCopyCount = 256
+	copyTimeout = time.Second
+	// writeTimeout leaves a caller time to repeat its call at another node.
+	writeTimeout         = 10 * time.Second
+	maxPendingCopyCount  = 256
+	maxPendingWriteCount = 256
 )
 
 // NodeWriter writes the receipts of a ledger node. It is safe for concurrent use.
@@ -29,8 +32,8 @@ type NodeWriter struct {
 	directory, party string
 	// IsRequired is set if the subdirectory has ever existed, so that a restore would not miss one of its receipts.
 	IsRequired bool
-	// pendingCopies has an element for each write that [NodeWriter.WriteCopy] has in progress.
-	pendingCopies chan struct{}
+	// pendingCopies has an element for each write that [NodeWriter.WriteCopy] has in progress, and pendingWrites for each other one.
+	pendingCopies, pendingWrites chan struct{}
 }
 
 // MarkFirstStart records that the node of dataDirectory has answered no call of its new or restored ledger.
@@ -42,7 +45,7 @@ func MarkFirstStart(dataDirectory string) error {
 func OpenNodeWriter(configuration *config.Config) (NodeWriter, error) {
 	dataDirectory := configuration.Server.DataDirectory
 	writer := NodeWriter{directory: configuration.GetReceiptDirectory(), party: FormatNodeParty(configuration.Ledger.NodeID)}
-	writer.pendingCopies = make(chan struct{}, maxPendingCopyCount)
+	writer.pendingCopies, writer.pendingWrites = make(chan struct{}, maxPendingCopyCount), make(chan struct{}, maxPendingWriteCount)
 	location := Location{
 		Path:              filepath.Join(writer.directory, writer.party),
 		MarkerDirectories: []string{dataDirectory, configuration.GetReceiptMarkerDirectory()},
@@ -59,8 +62,18 @@ func OpenNodeWriter(configuration *config.Config) (NodeWriter, error) {
 	return writer, err
 }
 
-// WriteReceipt fails unless the node's own subdirectory is present before and after the write.
+// WriteReceipt fails unless the node's own subdirectory is present before and after the write, and that takes at most writeTimeout.
 func (writer NodeWriter) WriteReceipt(receipt Receipt) error {
+	deadline := time.Now().Add(writeTimeout)
+	select {
+	case writer.pendingWrites <- struct{}{}:
+		return writer.waitForWrite(receipt, writer.pendingWrites, time.Until(deadline))
+	case <-time.After(writeTimeout):
+		return fmt.Errorf("%d receipts are waiting for a write", maxPendingWriteCount)
+	}
+}
+
+func (writer NodeWriter) writeFile(receipt Receipt) error {
 	return cmp.Or(writer.checkDirectory(), WriteReceipt(receipt.MakePath(writer.directory, writer.party), receipt), writer.checkDirectory())
 }
 
@@ -72,16 +85,21 @@ func (writer NodeWriter) WriteCopy(receipt Receipt) error {
 	default:
 		return fmt.Errorf("%d receipts are waiting for a write", maxPendingCopyCount)
 	}
+	return writer.waitForWrite(receipt, writer.pendingCopies, copyTimeout)
+}
+
+// waitForWrite starts a write, which continues after timeout, and removes one element of pending at its end.
+func (writer NodeWriter) waitForWrite(receipt Receipt, pending <-chan struct{}, timeout time.Duration) error {
 	result := make(chan error, 1)
 	go func() {
-		result <- writer.WriteReceipt(receipt)
-		<-writer.pendingCopies
+		result <- writer.writeFile(receipt)
+		<-pending
 	}()
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(copyTimeout):
-		return fmt.Errorf("a write has taken over %v", copyTimeout)
+	case <-time.After(timeout):
+		return fmt.Errorf("a write has taken over %v", timeout)
 	}
 }
 

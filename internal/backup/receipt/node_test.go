@@ -22,3 +22,19 @@ func TestWriteCopyReturnsWhileTheStorageHangs(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(os.Remove(path), fifo.Close()))
 	testutil.WaitUntil(t, "the write ends", func() bool { return len(writer.pendingCopies) == 0 })
 }
+
+func TestWriteReceiptReturnsWhileTheStorageHangs(t *testing.T) {
+	t.Parallel()
+	writer := NodeWriter{directory: t.TempDir(), pendingWrites: make(chan struct{}, 1)}
+	path := filepath.Join(writer.directory, creationFileName)
+	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+	concurrentErr := make(chan error)
+	go func() { concurrentErr <- writer.WriteReceipt(Receipt{}) }()
+	err := writer.WriteReceipt(Receipt{})
+	err = errors.Join(err, <-concurrentErr)
+	testutil.RequireErrorText(t, err, "a write has taken over")
+	testutil.RequireErrorText(t, err, "receipts are waiting")
+	fifo := testutil.Must(os.OpenFile(path, os.O_WRONLY, 0))
+	testutil.RequireNoError(t, errors.Join(os.Remove(path), fifo.Close()))
+	testutil.WaitUntil(t, "the write ends", func() bool { return len(writer.pendingWrites) == 0 })
+}

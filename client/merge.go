@@ -35,6 +35,10 @@ func (ledger *Ledger) MergePatients(
 		if isFirstCall {
 			err = pending.finishMerge(request, err)
 		}
+		if err == nil && response.GetBudget().GetMerge().GetOverlapUnbounded() {
+			pending.content.Details.IsOverlapUnbounded, pending.isStored = true, false
+			err = pending.finishCall(nil)
+		}
 		if err != nil || response.Finished {
 			return response, err
 		}

@@ -14,6 +14,13 @@ A second model tester got the same totals from a backup that preceded the upgrad
 **Cause.** Every value was then replayed as that of its token alone. That selected a value which version 3 had not, and the equal shared value was dropped.
 
 **Fix.** Only version 3 returns a duplicate count, so a value that has one is replayed by its rule. An interrupted call's value stays separate, and an equal
-shared total then counts in full, which bounds the results of both versions.
+shared total then counts in full.
 
 **Tests.** `TestValueWithADuplicateCountIsNotSeparate`, and three more cases of the test above.
+
+A third model tester showed that the rule missed a shared value that equals the hospital's sum, or whose own call was interrupted. It also doubled a value after an
+interrupted import that had been repeated with success.
+
+**Fix.** The rule covers the first two, and a value that also has a response no longer counts as interrupted.
+
+**Tests.** `TestAnsweredValueIsNotInterrupted`, and two more cases of the first test.

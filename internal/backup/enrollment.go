@@ -215,6 +215,12 @@ func (state *preparation) resolveSeparateValues() {
 				declared.IsSeparate = false
 			}
 		}
+		// A response without a count shows that the value is separate, also if an equal call was interrupted.
+		for position, declared := range shard.declarations {
+			if _, isUnanswered := slices.BinarySearch(shard.unansweredPositions, position); !isUnanswered {
+				delete(shard.interruptedDeclarations, declared)
+			}
+		}
 	}
 }
 
@@ -277,7 +283,7 @@ func (state *preparation) planGap(number uint32) budget.Gap {
 	slotCount, shareBillionths := shard.backup.CountSlots(), state.worstCase.getShareBillionths()
 	gap := budget.Gap{
 		FirstPolicy: charges.policies[0], UnitsByPolicy: charges.sumCommonUnits(shareBillionths),
-		Charges: charges.attributedByShard[number],
+		Charges: charges.attributedByShard[number], ChargedDuplicates: shard.findChargedDuplicates(),
 	}
 	unitsBySlot := charges.sumLostCharges(number, slotCount)
 	usedSlotCount := max(slotCount, countRecordedSlots(state.access.enrolled, number))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ type mergedToken struct {
 	backupBalance *statev1.Balance
 	// hasNewValue is set for a kept token if a receipt has a new prior spend for the person.
 	hasNewValue bool
+	// isOverlapUnbounded is set for a kept token if a recent merge of the person had that result.
+	isOverlapUnbounded bool
 	// duplicates is set for a kept token, in the catalog's order.
 	duplicates []*mergedToken
 	// separateDeclarations have [budget.Declaration.IsSeparate]. spend is set for a duplicate.
@@ -47,6 +50,27 @@ func (token *mergedToken) isPersonTotal(declared budget.Declaration) bool {
 func (token *mergedToken) isFinishedInBackup() bool {
 	backupState := token.kept.backupState
 	return backupState.GetFinished() && backupState.TokenCount == token.suspension.State.TokenCount
+}
+
+// findChargedDuplicates returns the merged tokens whose backup has a merge that another token's backup precedes. That
+// token gets their shared rounds as a charge of the gap, which a merge pairs only with another such charge.
+func (shard *shardEvidence) findChargedDuplicates() map[patient.Digest]bool {
+	isCharged := map[patient.Digest]bool{}
+	for _, token := range shard.merged {
+		var suspendedCount uint32
+		for _, other := range token.kept.listPersonTokens() {
+			if other.backupState.GetTokenCount() >= token.backupState.GetTokenCount() {
+				suspendedCount++
+			}
+		}
+		isCharged[token.getDigest()] = suspendedCount < token.backupState.GetTokenCount()
+	}
+	return isCharged
+}
+
+// listPersonTokens returns a kept token, and then its duplicates.
+func (token *mergedToken) listPersonTokens() []*mergedToken {
+	return append([]*mergedToken{token}, token.duplicates...)
 }
 
 func (token *mergedToken) getDigest() patient.Digest {
@@ -161,12 +185,22 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 			}
 		}
 	}
+	for _, stored := range state.mergeReceipts {
+		if stored.IsMerge && stored.Details.IsOverlapUnbounded && state.isRecentReceipt(stored) {
+			if token := tokensByDigest[stored.GetDigest(0)]; token != nil {
+				token.kept.isOverlapUnbounded = true
+			}
+		}
+	}
 	declarations, err := state.inspectMergedTokens(ctx, tokensByDigest)
 	for _, shard := range state.shards {
 		shard.declarations = slices.DeleteFunc(shard.declarations, func(declared budget.Declaration) bool {
 			token := tokensByDigest[declared.Digest]
 			return token != nil && token.isPersonTotal(declared)
 		})
+		for _, token := range shard.merged {
+			state.addInterruptedSharedTotals(token)
+		}
 	}
 	for _, declared := range declarations {
 		token := tokensByDigest[declared.Digest]
@@ -256,6 +290,11 @@ func (state *preparation) replayMerges(number uint32, shard *budget.Shard) (unfi
 				spends = append(spends, duplicate.spend)
 			}
 			shard.RaiseMergedSpend(token.getDigest(), spends)
+		}
+		// Only a repetition corrects a merge that version 2 undercharged.
+		if token.isOverlapUnbounded && token.isFinishedInBackup() && token.backupState.OverlapUnits != math.MaxUint64 {
+			shard.ReopenMerge(token.getDigest())
+			unfinishedCount++
 		}
 	}
 	return unfinishedCount

@@ -8,6 +8,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
@@ -30,18 +31,51 @@ func (token *mergedToken) isNewValue(declared budget.Declaration) bool {
 	})
 }
 
-// hasEqualInterruptedValue reports whether the person has another hospital's separate value of shared.Units from an
-// interrupted call. If version 3 took that value for a total below the hospital's earlier ones, it counted shared in full.
+// hasEqualInterruptedValue reports whether the person has another hospital's separate value from an interrupted call, which
+// alone or with that hospital's other values equals shared.Units. If version 3 took it for a total, it may have counted shared in full.
 func (state *preparation) hasEqualInterruptedValue(kept *mergedToken, shared budget.Declaration) bool {
-	for _, token := range append([]*mergedToken{kept}, kept.duplicates...) {
+	for _, token := range kept.listPersonTokens() {
 		for _, other := range token.separateDeclarations {
-			if other.Units == shared.Units && other.Hospital != shared.Hospital && token.isNewValue(other) &&
-				state.getShardEvidence(other.Digest).interruptedDeclarations[other] {
+			if other.Hospital != shared.Hospital && state.isInterruptedNewValue(token, other) &&
+				(other.Units == shared.Units || kept.sumSeparateValues(other.Hospital) == shared.Units) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (state *preparation) isInterruptedNewValue(token *mergedToken, declared budget.Declaration) bool {
+	return state.getShardEvidence(declared.Digest).interruptedDeclarations[declared] && token.isNewValue(declared)
+}
+
+// sumSeparateValues adds the hospital's highest value for a kept token and for each of its duplicates.
+func (token *mergedToken) sumSeparateValues(hospital string) (totalUnits uint64) {
+	for _, member := range token.listPersonTokens() {
+		var units uint64
+		for _, stored := range member.backupBalance.GetPriorSpend().GetValues() {
+			if stored.Hospital == hospital {
+				units = max(units, stored.Units)
+			}
+		}
+		for _, declared := range member.separateDeclarations {
+			if declared.Hospital == hospital {
+				units = max(units, declared.Units)
+			}
+		}
+		totalUnits = accounting.AddUnits(totalUnits, units)
+	}
+	return totalUnits
+}
+
+// addInterruptedSharedTotals applies hasEqualInterruptedValue to the token's interrupted shared values, which may be totals too.
+func (state *preparation) addInterruptedSharedTotals(token *mergedToken) {
+	for _, declared := range token.separateDeclarations {
+		if declared.IsShared && state.isInterruptedNewValue(token, declared) && state.hasEqualInterruptedValue(token.kept, declared) {
+			declared.Digest, declared.IsShared = token.kept.getDigest(), false
+			token.kept.totals, token.kept.hasNewValue = append(token.kept.totals, declared), true
+		}
+	}
 }
 
 // convertMerge does nothing unless token is kept, and the backup has every step of a merge of version 2.

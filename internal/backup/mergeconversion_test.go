@@ -3,10 +3,12 @@ package backup
 import (
 	"slices"
 	"testing"
+	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
+	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
@@ -50,6 +52,7 @@ func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 	policy, kept, duplicate := &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, patient.Digest{1}, patient.Digest{2}
 	backup := writeSecondVersionMerge(t, policy, kept, duplicate)
 	interrupted := budget.Declaration{Digest: kept, Hospital: "north", Units: 19, Order: 8, IsSeparate: true}
+	interruptedShared := budget.Declaration{Digest: kept, Hospital: "south", Units: 19, Order: 8, IsSeparate: true, IsShared: true}
 	for name, testCase := range map[string]struct {
 		declarations       []budget.Declaration
 		expectedPriorUnits uint64
@@ -69,6 +72,10 @@ func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 		"shared, equal to an interrupted value": {[]budget.Declaration{
 			interrupted, {Digest: duplicate, Hospital: "south", Units: 19, Order: 8, DuplicateCount: 1, IsShared: true},
 		}, 15 + 19 + 19},
+		"shared, equal to a sum with an interrupted value": {[]budget.Declaration{
+			interrupted, {Digest: kept, Hospital: "south", Units: 34, Order: 8, DuplicateCount: 1, IsShared: true},
+		}, 15 + 19 + 34},
+		"shared and interrupted": {[]budget.Declaration{interrupted, interruptedShared}, 15 + 19 + 19},
 		"shared": {[]budget.Declaration{
 			{Digest: duplicate, Hospital: "north", Units: 19, Order: 8, DuplicateCount: 1},
 			{Digest: duplicate, Hospital: "south", Units: 19, Order: 8, DuplicateCount: 1, IsShared: true},
@@ -76,6 +83,7 @@ func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 	} {
 		state := &preparation{backup: backup, shards: []*shardEvidence{{declarations: testCase.declarations}}}
 		state.shards[0].addInterruptedDeclaration(interrupted)
+		state.shards[0].addInterruptedDeclaration(interruptedShared)
 		restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
 		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
 		testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
@@ -88,6 +96,53 @@ func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 		testutil.RequireNoError(t, token.readBalance(shard))
 		if units, expectedUnits := policy.CapacityUnits-token.backupBalance.RemainingUnits, testCase.expectedPriorUnits+2+1; units != expectedUnits {
 			t.Errorf("%s: the person has spent %d units, expected %d", name, units, expectedUnits)
+		}
+	}
+}
+
+func TestAnsweredValueIsNotInterrupted(t *testing.T) {
+	repeated, other := budget.Declaration{Units: 1, IsSeparate: true}, budget.Declaration{Units: 2, IsSeparate: true}
+	shard := &shardEvidence{declarations: []budget.Declaration{repeated, repeated, other}, unansweredPositions: []int{0, 2}}
+	shard.addInterruptedDeclaration(repeated)
+	shard.addInterruptedDeclaration(other)
+	(&preparation{shards: []*shardEvidence{shard}}).resolveSeparateValues()
+	if shard.interruptedDeclarations[repeated] || !shard.interruptedDeclarations[other] {
+		t.Errorf("interruptedDeclarations is %v, expected only the value without a response", shard.interruptedDeclarations)
+	}
+}
+
+func TestRestoreReopensAMergeThatTheGapCorrected(t *testing.T) {
+	policy, kept, duplicate := &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, patient.Digest{1}, patient.Digest{2}
+	backup := writeSecondVersionMerge(t, policy, kept, duplicate)
+	for isOverlapUnbounded, expectedUnfinishedCount := range map[bool]int{false: 0, true: 1} {
+		state := &preparation{backup: backup, shards: []*shardEvidence{{}}, mergeReceipts: []receipt.Receipt{{
+			Time: time.Now(), IsMerge: true, Digests: slices.Concat(kept[:], duplicate[:]),
+			Details: receipt.Details{IsOverlapUnbounded: isOverlapUnbounded},
+		}}}
+		restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
+		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
+		testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
+		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+		if count := state.replayMerges(0, shard); count != expectedUnfinishedCount || shard.ReadMergeState(kept).Finished == isOverlapUnbounded {
+			t.Errorf("%d merges are unfinished with state %v, expected %d", count, shard.ReadMergeState(kept), expectedUnfinishedCount)
+		}
+	}
+}
+
+func TestGapChargesADuplicateWhoseKeptTokensBackupPrecedesTheMerge(t *testing.T) {
+	policy, keptDigest, digest := &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, patient.Digest{1}, patient.Digest{2}
+	backup := writeSecondVersionMerge(t, policy, keptDigest, digest)
+	for keptState, expectedUnits := range map[*statev1.MergeState]uint64{nil: 2 + 10, {TokenCount: 2}: 2} {
+		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+		duplicate := &mergedToken{suspension: &statev1.UpdateMerge{TokenDigest: digest[:]}, backupState: shard.ReadMergeState(digest)}
+		duplicate.kept = &mergedToken{backupState: keptState, duplicates: []*mergedToken{duplicate}}
+		evidence := shardEvidence{merged: duplicate.kept.duplicates}
+		testutil.RequireNoError(t, shard.CoverGap(budget.Gap{
+			FirstPolicy: policy, EndSlot: 2, Record: &statev1.GapRecord{}, UnitsByPolicy: []uint64{10}, ChargedDuplicates: evidence.findChargedDuplicates(),
+		}))
+		testutil.RequireNoError(t, duplicate.readBalance(shard))
+		if units := policy.CapacityUnits - duplicate.backupBalance.ChargedPriorSpendUnits; units != expectedUnits {
+			t.Errorf("with the kept token's state %v, the duplicate is charged %d units, expected %d", keptState, units, expectedUnits)
 		}
 	}
 }

@@ -82,6 +82,8 @@ type Details struct {
 	IsUnverified bool `json:"unverified,omitempty"`
 	// IsUnsent is set for an unverified merge that never reached the catalog. An earlier call may have.
 	IsUnsent bool `json:"unsent,omitempty"`
+	// IsOverlapUnbounded is set for a merge whose response has overlap_unbounded.
+	IsOverlapUnbounded bool `json:"overlap_unbounded,omitempty"`
 	// RefusedMerge is the hexadecimal Digests of a merge that the ledger refused. IsMerge is then false.
 	RefusedMerge string        `json:"refused_merge,omitempty"`
 	NodeAddition *NodeAddition `json:"node_addition,omitempty"`

@@ -142,6 +142,8 @@ func buildReceipt(
 		content = receipt.NewWithdrawal(request.Tokens)
 	case *pomonav1.MergePatientsRequest:
 		content = receipt.NewMerge(request)
+		response, _ := result.(*pomonav1.MergePatientsResponse)
+		content.Details.IsOverlapUnbounded = response.GetBudget().GetMerge().GetOverlapUnbounded()
 		content.Details.IsUnanswered = callErr != nil
 		content.Details.IsUnverified = errors.As(callErr, new(coordinator.UnverifiedTokensError))
 		content.Details.IsUnsent = content.Details.IsUnverified

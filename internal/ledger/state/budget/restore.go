@@ -32,6 +32,8 @@ type Gap struct {
 	// UnitsByPolicy is charged to the backup's patients and LostPatients, and each of Charges to its own patients.
 	UnitsByPolicy []uint64
 	Charges       []AttributedCharge
+	// ChargedDuplicates are charged like other patients. The backup's other duplicates were denied throughout the gap.
+	ChargedDuplicates map[patient.Digest]bool
 	// LostPatients are distinct, absent from the backup, and in ascending order of slots that it lacks.
 	LostPatients []LostPatient
 	// EndSlot exceeds every slot that the lost ledger may have assigned, and those of LostPatients.
@@ -185,6 +187,15 @@ func (shard *Shard) ReplayMerge(suspension *statev1.UpdateMerge, caller *statev1
 	return shard.ReadMergeState(digest).Finished
 }
 
+// ReopenMerge denies an enrolled kept token until its merge is repeated.
+func (shard *Shard) ReopenMerge(keptDigest patient.Digest) {
+	if index, found := shard.findPatient(keptDigest, ""); found {
+		record := shard.readConvertedPriorSpend(index)
+		record.Merge = &statev1.MergeState{TokenCount: record.Merge.GetTokenCount()}
+		shard.writePriorSpend(index, record)
+	}
+}
+
 // CoverGap enrolls and charges the patients of gap, and stores what applies to later ones. The shard must be at version
 // 3. It follows [Shard.ChargeHolds], and precedes the replays.
 func (shard *Shard) CoverGap(gap Gap) error {
@@ -200,8 +211,9 @@ func (shard *Shard) CoverGap(gap Gap) error {
 	shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(history))
 
 	chargeCost := func(slot uint32, costUnits []uint64) {
-		// A duplicate in the backup was denied throughout the gap, and its earlier holds are charged.
-		wasDenied := int(slot) < backupSlotCount && shard.readKeptDigest(patient.MakeIndex(shard.id, slot)) != nil
+		// A denied duplicate's earlier holds are charged.
+		wasDenied := int(slot) < backupSlotCount && shard.readKeptDigest(patient.MakeIndex(shard.id, slot)) != nil &&
+			!gap.ChargedDuplicates[shard.directory.digests[slot]]
 		if !wasDenied && int(slot) < shard.CountSlots() && int(shard.policyIDs[slot]) < len(costUnits) {
 			shard.chargeGap(slot, costUnits[shard.policyIDs[slot]])
 		}

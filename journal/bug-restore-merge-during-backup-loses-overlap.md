@@ -1,0 +1,12 @@
+# A merge during a backup lost the overlap of the person's rounds
+
+Found by a model tester. Three rounds and a merge came between the copies of two shards. The person had spent 2.222, and 1.111 after the restore and the repeated merge.
+
+**Cause.** The duplicate's copy had the rounds as a study's spend, and got no charge of the gap. The kept token got them only as that charge. A merge pairs spend of
+the same kind, so it found no overlap.
+
+**Fix.** A duplicate is spared the gap's charge only if the copies of all tokens of its merge have that merge.
+
+**Cost.** The duplicate's rounds between the copies count twice: the case now gives 2.778, as for a merge after the backup.
+
+**Test.** `TestGapChargesADuplicateWhoseKeptTokensBackupPrecedesTheMerge`.

@@ -67,7 +67,8 @@ directory, and for a trustee trustee-manifest.key. 'pomona init' writes a ledger
 	flags.StringVar(&options.stem, "out", "", "`PATH` of the files, without an extension")
 	flags.StringSliceVar(&options.ledgerAddresses, "ledger", nil, "`HOST:PORT` of some or all ledger nodes, for the configuration")
 	flags.StringVar(&options.listenAddress, "listen", "", "for a trustee's or relay's configuration, the `HOST:PORT` that it serves")
-	flags.StringSliceVar(&options.hosts, "host", nil, "a server's `HOST` name or IP address, which only tools such as curl check")
+	flags.StringSliceVar(&options.hosts, "host", nil,
+		"a server's `HOST` name or IP address, which only tools such as curl check (default: those of its PATH.crt)")
 	flags.BoolVar(&options.isKeyReplaced, "replace-key", false,
 		"discard the existing key; a running process keeps using it until the new certificate arrives")
 	requireFlags(command, "out")
@@ -132,6 +133,11 @@ func (options requestOptions) writeFiles(principal identity.Principal, configTex
 		}
 	} else if !config.IsMissingFile(keyPath) {
 		if err := checkReplaceableKey(options.stem); err != nil {
+			return err
+		}
+	}
+	if owner, err := parseKeyFile(options.stem+".crt", identity.ParseClaimedPrincipal); err == nil && owner == principal && len(options.hosts) == 0 {
+		if options.hosts, err = parseKeyFile(options.stem+".crt", identity.ParseClaimedHosts); err != nil {
 			return err
 		}
 	}

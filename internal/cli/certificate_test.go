@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -21,6 +22,26 @@ func checkErrorText(t *testing.T, description string, err error, expected string
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("%s: the error is %v, expected %q", description, err, expected)
+	}
+}
+
+func TestReplacedKeyKeepsTheCertificatesHosts(t *testing.T) {
+	deployment := identitytest.NewDeployment(t, identity.DeploymentOptions{})
+	stem := filepath.Join(t.TempDir(), "relay")
+	for _, step := range []struct{ name, hosts, expectedHosts string }{
+		{"first", "relay.example 127.0.0.1", "relay.example 127.0.0.1"},
+		{"first", "", "relay.example 127.0.0.1"},
+		{"first", "other.example", "other.example"},
+		{"second", "", ""},
+	} {
+		principal := testutil.Must(identity.ParsePrincipal("relay/hospital-0/" + step.name))
+		testutil.RequireNoError(t, requestOptions{stem: stem, hosts: strings.Fields(step.hosts), isKeyReplaced: true}.writeFiles(principal, nil))
+		request := testutil.Must(parseKeyFile(stem+".csr", deployment.GetManifest().ParseRequest))
+		if hosts := strings.Join(request.Hosts, " "); hosts != step.expectedHosts {
+			t.Errorf("%+v: the request's hosts are %q", step, hosts)
+		}
+		certificate := testutil.Must(deployment.Authorities[principal.Hospital].IssueCertificate(request, time.Now().Add(time.Hour)))
+		testutil.RequireNoError(t, os.WriteFile(stem+".crt", certificate, publicFileMode))
 	}
 }
 

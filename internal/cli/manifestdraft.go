@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,7 +29,8 @@ func (app *application) newManifestDraftCommand() *cobra.Command {
 		Use:   "draft [ENTRY...] --out FILE",
 		Short: "Propose the next manifest",
 		Long: `Propose the next manifest. Each ENTRY is a .json file from 'pomona key create'. It adds that party, or replaces
-the authority or the addresses of the party that has its name. A draft must be published within 7 days.`,
+the authority or the addresses of the party that has its name. A draft must be published within 7 days.
+Without --manifest, it first brings the configuration's manifest up to date, if the ledger answers within 2 s.`,
 		Example: `  pomona manifest draft --first operator/ca.json north/*.json south/*.json east/*.json west/*.json --out draft.json
   pomona manifest draft lake/trustee-manifest.json --remove trustee/west/west-1 --out draft.json
   pomona manifest draft --revoke client/north/cardiology --revoke stolen.crt --out draft.json`,
@@ -38,7 +40,7 @@ the authority or the addresses of the party that has its name. A draft must be p
 				if command.Flags().Changed("token-encoding") {
 					return newUsageError("--token-encoding requires --first, because it cannot change")
 				}
-				current, err := app.loadManifest(options.manifestPath)
+				current, err := app.loadCurrentManifest(command.Context(), options.manifestPath)
 				if err != nil {
 					return err
 				}
@@ -76,6 +78,17 @@ the authority or the addresses of the party that has its name. A draft must be p
 		command.MarkFlagsMutuallyExclusive("first", name)
 	}
 	return command
+}
+
+// loadCurrentManifest is loadManifest, but first updates the manifest of a configuration with which it can call the ledger.
+func (app *application) loadCurrentManifest(ctx context.Context, path string) (*identity.Manifest, error) {
+	if path == "" {
+		if loaded, err := app.loadConfig(); err == nil {
+			connectAndUpdateManifest(ctx, loaded)
+			return loaded.Identity.GetManifest(), nil
+		}
+	}
+	return app.loadManifest(path)
 }
 
 // checkDraftOutput allows a draft to replace only an empty file or a draft without signatures.

@@ -89,9 +89,7 @@ func serveRole(ctx context.Context, loaded *config.Config, run func(context.Cont
 		// With an earlier manifest file, the server would accept revoked callers until its first poll is answered. So it
 		// waits briefly for that answer, and then refuses calls until it has one.
 		loaded.Identity.RequireConfirmation()
-		ledger := ledgerclient.New(loaded.NewDialer(), loaded.LedgerAddresses)
-		updateManifest(ctx, loaded, ledger)
-		ledger.Close()
+		connectAndUpdateManifest(ctx, loaded)
 		follower := rotation.NewFollower(loaded, nil)
 		follower.PollsAtStart = true
 		go follower.FollowLedger(ctx, loaded.NewDialer(), loaded.LedgerAddresses)
@@ -101,6 +99,13 @@ func serveRole(ctx context.Context, loaded *config.Config, run func(context.Cont
 	}
 	slog.Info("stopped")
 	return nil
+}
+
+// connectAndUpdateManifest is updateManifest for a caller without a client of the ledger.
+func connectAndUpdateManifest(ctx context.Context, loaded *config.Config) {
+	ledger := ledgerclient.New(loaded.NewDialer(), loaded.LedgerAddresses)
+	defer ledger.Close()
+	updateManifest(ctx, loaded, ledger)
 }
 
 // newInitCommand returns "ledger init".

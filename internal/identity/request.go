@@ -104,6 +104,19 @@ func ParseClaimedPrincipal(data []byte) (Principal, error) {
 	return ParsePrincipal(strings.TrimPrefix(certificate.URIs[0].Path, "/"))
 }
 
+// ParseClaimedHosts returns the host names and IP addresses of a PEM certificate. It verifies no signature.
+func ParseClaimedHosts(data []byte) ([]string, error) {
+	der, _, err := decodePEM(data, certificateBlockType)
+	if err != nil {
+		return nil, err
+	}
+	certificate, _, err := parseCertificate(der)
+	if err != nil {
+		return nil, err
+	}
+	return joinHosts(certificate.IPAddresses, certificate.DNSNames), nil
+}
+
 // CheckIssuance returns an error if the manifest revokes principal, or revokes key under any principal's name.
 func (manifest *Manifest) CheckIssuance(principal Principal, key SigningPublicKey) error {
 	for _, revocation := range manifest.Revocations {

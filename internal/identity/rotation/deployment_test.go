@@ -19,6 +19,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -174,6 +175,13 @@ func TestDeploymentPage(t *testing.T) {
 	consortium.startAgent("lake")
 	everyHospital := []string{"east", "lake", "north", "south", "west"}
 	consortium.waitForManifest(2, everyHospital...)
+	// A draft follows the ledger's manifest, also if the configuration's file has missed it.
+	consortium.runScript(`mkdir stale; cp north/admin.* stale; cp first-manifest.json stale/manifest.json
+pomona manifest draft --revoke researcher/bob --config stale/admin.toml --out stale/draft.json`)
+	if draft := testutil.Must(identity.ParseDraft(testutil.Must(os.ReadFile(consortium.getPath("stale/draft.json"))))); draft.Sequence != 3 {
+		t.Errorf("the draft's sequence is %d, expected 3", draft.Sequence)
+	}
+	testutil.RequireNoError(t, os.RemoveAll(consortium.getPath("stale")))
 	consortium.waitForRound(everyHospital...)
 
 	consortium.runSection("Replace a trustee")

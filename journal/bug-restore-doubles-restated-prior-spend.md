@@ -12,6 +12,7 @@ answered one with the same value, such as the node's.
 
 **What remains.** The worse order still applies to a value for which no call got a response, and to a value between two merges of one person in the gap. The count then does not
 say which tokens the value covered. Only the clocks of the merges' receipts order them, and a wrong order would hide another token's value.
+The `token_count` of each finished merge, added to its receipt, could order them. That is untried, and would not cover an unanswered call. The present order only overstates spend.
 
 **Cost.** An enrollment with such a value has one more byte of response for each token.
 

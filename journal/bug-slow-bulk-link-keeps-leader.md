@@ -5,15 +5,14 @@ holds remained after 75 s.
 
 **Cause.** A replica's latency included only the round trip of small messages. A transfer of leadership also waits until the successor has every entry.
 
-**Fix.** A leader that has committed none of its entries for 20 s has a successor campaign without them, if a quorum reports under a third of that latency. It
-reports that duration as its own latency for five minutes, so it does not take the group back as the preferred leader. If all links are slow, later
-leaders therefore wait three times as long, and so on. The holds ended after 18.9 s.
+**Failed attempt.** A leader that had committed none of its entries for 20 s had a successor campaign without them. It then reported that duration as its latency
+for five minutes, so that it did not take the group back. The holds ended after 18.9 s, but model testers found these faults:
 
-**Cost.** An entry that takes over 20 s to reach a quorum can be abandoned, and its call must be retried. While the fault lasts, the preferred leader can stop its
-group for 20 s every five minutes. With all links at 30 kB/s, a study of 1 MB took 65 s and a repeated command, in place of 35 s.
+- For those five minutes no quorum was faster than the next leader, which kept its group with syncs of 5 s.
+- With all links at 30 kB/s, a study of 1 MB took 65 s and a repeated command, in place of 35 s. Every large entry that followed the five minutes would be abandoned again.
+- Commits of less than 20 s caused no handover: at 60 kB/s, 1 of 10 rounds ran.
 
-**What remains.** Entries that take less than 20 s slow the group without a handover: at 60 kB/s, 1 of 10 rounds ran. Followers send each other no entries, so a leader
-observes the same whether its own links are slow or all are. In the second case a lower limit would abandon ordinary models, at the cost above. Telling them apart
-needs a measurement of throughput between followers, which was not tried.
+The second takes only a large model on slow links, so the change was undone. Followers send each other no entries, so a leader observes the same whether its own
+links are slow or all are. Telling them apart needs a measurement of throughput between followers, which was not tried.
 
-**Test.** `TestLeaderThatCommitsNothingStartsAnElection`. `TestLeaderWithALowThroughputHandsOver` is the expected failure.
+**Test.** `TestLeaderWithALowThroughputHandsOver` is the expected failure.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -36,10 +35,6 @@ const (
 	maxBackoffShift   = 3
 	// commitSampleTicks is the interval between samples of the commit index.
 	commitSampleTicks = ticksPerSecond / 2
-	// A leader that commits none of its entries for minCommitStallTicks abandons them. It then reports that duration
-	// as its latency for commitPenaltyTicks.
-	minCommitStallTicks = 20 * ticksPerSecond
-	commitPenaltyTicks  = 300 * ticksPerSecond
 )
 
 // minStallTicks is the duration from which a task of each queue counts as latency. Healthy replicas have shorter ones under load.
@@ -62,11 +57,6 @@ type handoverState struct {
 	// A follower is caught up if it has reached olderCommitIndex, the sample
 	// before newerCommitIndex.
 	olderCommitIndex, newerCommitIndex uint64
-	// commitStallTickCount counts the consecutive ticks at which this leader had uncommitted entries, and committed none.
-	commitStallTickCount int64
-	// penaltyLatency is the minimum of latency until penaltyEndTick.
-	penaltyLatency time.Duration
-	penaltyEndTick int64
 }
 
 func (state *handoverState) noteLeaderChange() {
@@ -123,7 +113,7 @@ func (replica *Replica) isHandingOver() bool { return replica.node.BasicStatus()
 func (replica *Replica) resetHandover() {
 	state := &replica.handover
 	state.resetTickCounts()
-	state.peakLatencies, state.commitStallTickCount = map[uint64]time.Duration{}, 0
+	state.peakLatencies = map[uint64]time.Duration{}
 	state.olderCommitIndex, state.newerCommitIndex = replica.hardState.CommitIndex, replica.hardState.CommitIndex
 }
 
@@ -155,9 +145,6 @@ func (replica *Replica) measureLatency() {
 	}
 	slices.Sort(roundTrips)
 	replica.handover.latency = max(replica.environment.GetSyncLatency(), replica.tickStalls(), roundTrips[len(voters)/2])
-	if state := &replica.handover; replica.tickCount < state.penaltyEndTick {
-		state.latency = max(state.latency, state.penaltyLatency)
-	}
 }
 
 // listCaughtUpMembers returns the other members that answer and have applied
@@ -209,13 +196,13 @@ func (replica *Replica) updatePeakLatencies() {
 }
 
 // hasFasterQuorum reports whether successors could commit much faster without this leader.
-func (replica *Replica) hasFasterQuorum(latency time.Duration, getLatency func(voter *peer) time.Duration) bool {
-	if latency < slowLatency {
+func (replica *Replica) hasFasterQuorum(getLatency func(voter *peer) time.Duration) bool {
+	if replica.handover.latency < slowLatency {
 		return false
 	}
 	fasterCount := 0
 	for _, voter := range replica.listSuccessors() {
-		if isMuchSlower(latency, getLatency(voter)) {
+		if isMuchSlower(replica.handover.latency, getLatency(voter)) {
 			fasterCount++
 		}
 	}
@@ -230,28 +217,6 @@ func isMuchSlower(latency, otherLatency time.Duration) bool {
 	return latency >= max(slowLatency, slowFactor*otherLatency)
 }
 
-// tickCommitStall replaces a leader whose connections deliver heartbeats promptly, but not its entries. A transfer would wait
-// for those entries, so a successor campaigns without them. If all connections are slow, the penalty makes each
-// further leader wait slowFactor times as long, once no quorum is without one.
-func (replica *Replica) tickCommitStall() {
-	state, commitIndex := &replica.handover, replica.hardState.CommitIndex
-	if state.commitStallTickCount++; commitIndex > state.olderCommitIndex || commitIndex == replica.log.getLast().Index {
-		state.commitStallTickCount = 0
-	}
-	stallDuration := time.Duration(state.commitStallTickCount) * TickInterval
-	if state.commitStallTickCount < minCommitStallTicks ||
-		!replica.hasFasterQuorum(stallDuration, func(voter *peer) time.Duration { return state.peakLatencies[voter.nodeID] }) {
-		return
-	}
-	state.commitStallTickCount, state.penaltyLatency, state.penaltyEndTick = 0, stallDuration, replica.tickCount+commitPenaltyTicks
-	successorID := replica.findSuccessor().nodeID
-	replica.logger.Warn("leader commits nothing and hands over", "duration", stallDuration, "successor", successorID)
-	replica.counters.SlowHandovers++
-	replica.send(successorID, &raftpb.Message{
-		Type: raftpb.MsgTimeoutNow.Enum(), From: new(replica.nodeID), To: new(successorID), Term: new(replica.hardState.Term),
-	})
-}
-
 func (replica *Replica) tickHandover() {
 	state := &replica.handover
 	state.churnTickCount = max(state.churnTickCount-1, 0)
@@ -262,13 +227,12 @@ func (replica *Replica) tickHandover() {
 		state.olderCommitIndex, state.newerCommitIndex = state.newerCommitIndex, replica.hardState.CommitIndex
 	}
 	replica.updatePeakLatencies()
-	replica.tickCommitStall()
 	state.slowTickCount++
-	if !replica.hasFasterQuorum(state.latency, func(voter *peer) time.Duration { return state.peakLatencies[voter.nodeID] }) {
+	if !replica.hasFasterQuorum(func(voter *peer) time.Duration { return state.peakLatencies[voter.nodeID] }) {
 		state.slowTickCount = 0
 	}
 	state.sustainedSlowTickCount++
-	if !replica.hasFasterQuorum(state.latency, func(voter *peer) time.Duration { return voter.latency }) {
+	if !replica.hasFasterQuorum(func(voter *peer) time.Duration { return voter.latency }) {
 		state.sustainedSlowTickCount = 0
 	}
 	isSlow := state.slowTickCount >= state.applyBackoff(slowTicks) ||

@@ -2,13 +2,10 @@ package replica
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
 func TestHandoverBackoffDoublesFromTheThirdLeaderChange(t *testing.T) {
@@ -133,33 +130,6 @@ func TestLeaderHandsOverIfOneTaskStalls(t *testing.T) {
 		if handoverCount := group.counters.SlowHandovers; handoverCount > 0 != testCase.mustMove {
 			t.Errorf("%s: SlowHandovers is %d, with mustMove %t", name, handoverCount, testCase.mustMove)
 		}
-	}
-}
-
-func TestLeaderThatCommitsNothingStartsAnElection(t *testing.T) {
-	group, runTicks := newScriptedLeader(t)
-	// runTicks does not advance tickCount, so each of its ticks then samples the commit index.
-	group.tickCount = commitSampleTicks
-	runTicks(2*minCommitStallTicks, 0, 0, 0)
-	// The followers never acknowledge this entry, and node 2 has a penalty.
-	group.Propose(nil, func(Outcome) {})
-	if runTicks(2*minCommitStallTicks, 0, 20*time.Second, 0); group.counters.SlowHandovers != 0 {
-		t.Fatalf("SlowHandovers is %d without a faster quorum, expected 0", group.counters.SlowHandovers)
-	}
-	for tickCount := int64(0); tickCount <= minCommitStallTicks && group.counters.SlowHandovers == 0; tickCount++ {
-		runTicks(1, 0, 20*time.Second, 0)
-	}
-	if !slices.ContainsFunc(group.sent, func(message *wire.Message) bool {
-		body, _ := message.Body.(*raftpb.Message)
-		return message.To == 3 && body.GetType() == raftpb.MsgTimeoutNow
-	}) {
-		t.Fatal("node 3 got no MsgTimeoutNow")
-	}
-	for _, expected := range []time.Duration{time.Minute, 0} {
-		if group.measureLatency(); group.handover.latency != expected {
-			t.Errorf("latency is %v, expected %v", group.handover.latency, expected)
-		}
-		group.tickCount += commitPenaltyTicks
 	}
 }
 

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
@@ -62,6 +64,10 @@ func (ledger *Ledger) checkEnrolled(ctx context.Context, tokens ...[]byte) error
 func (pending *pendingReceipt) finishMerge(request *pomonav1.MergePatientsRequest, callErr error) error {
 	if callErr == nil {
 		pending.content.Details, pending.isStored = receipt.Details{}, false
+	}
+	if errors.As(callErr, new(ledgerclient.UnsentError)) {
+		pending.content.Details.IsUnsent = true
+		pending.storeContent()
 	}
 	refusal, isRefusal := receipt.NewMergeRefusal(request, callErr)
 	if !isRefusal {

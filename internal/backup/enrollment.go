@@ -125,14 +125,19 @@ func (state *preparation) hasKnownIndex(digest patient.Digest) bool {
 
 // findOrder returns the Rényi order of a token's policy, or zero if that is unknown. It follows resolveEnrollments.
 func (state *preparation) findOrder(digest patient.Digest) uint32 {
+	return state.findTokenPolicy(digest).GetOrder()
+}
+
+// findTokenPolicy returns nil for an unknown token.
+func (state *preparation) findTokenPolicy(digest patient.Digest) *pomonav1.Policy {
 	shard := state.getShardEvidence(digest)
 	if id, found := shard.backup.FindPolicyID(digest); found {
-		return state.charges.policies[id].Order
+		return state.charges.policies[id]
 	}
 	if lost := shard.enrollments[digest]; lost != nil {
-		return lost.policies[0].Order
+		return lost.policies[0]
 	}
-	return 0
+	return nil
 }
 
 // addEnrollment returns the receipt's policy, whose order is zero if the caller did not know it.

@@ -122,14 +122,27 @@ func isMergeRefuted(unanswered receipt.Receipt, laterReceipts []receipt.Receipt)
 	return false
 }
 
+// shouldSwapTokens chooses the direction of a merge that no ledger has checked. A duplicate's policy may have no capacity
+// at the kept token's order, and spend at a lower order has no bound at a higher one.
+func (state *preparation) shouldSwapTokens(keptDigest, duplicateDigest patient.Digest) bool {
+	kept, duplicate := state.findTokenPolicy(keptDigest), state.findTokenPolicy(duplicateDigest)
+	if kept.GetOrder() == 0 || duplicate.GetOrder() == 0 {
+		return false
+	}
+	hasCapacity := budget.ComputeWithheldUnits(kept, duplicate) < kept.CapacityUnits
+	if hasCapacityIfSwapped := budget.ComputeWithheldUnits(duplicate, kept) < duplicate.CapacityUnits; hasCapacityIfSwapped != hasCapacity {
+		return hasCapacityIfSwapped
+	}
+	return duplicate.Order < kept.Order
+}
+
 // joinPersons adds the merges of the receipts and of the access log to the catalog. It fails if the log shows one that
 // nothing names.
 func (state *preparation) joinPersons(restored *catalog.Catalog) error {
 	missingCounts, isCounted := make([]int, len(state.shards)), map[patient.Digest]bool{}
 	for _, stored := range state.selectMerges() {
 		kept, duplicate := stored.GetDigest(0), stored.GetDigest(1)
-		// No ledger has checked this direction, and spend at a lower order has no bound at a higher one.
-		if order := state.findOrder(duplicate); stored.Details.IsUnsent && order > 0 && order < state.findOrder(kept) {
+		if stored.Details.IsUnsent && state.shouldSwapTokens(kept, duplicate) {
 			kept, duplicate = duplicate, kept
 		}
 		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})

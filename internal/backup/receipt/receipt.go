@@ -80,7 +80,7 @@ type Details struct {
 	IsUnanswered bool `json:"unanswered,omitempty"`
 	// IsUnverified is set for an unanswered merge whose caller or node could not read both tokens first, so one may be mistyped.
 	IsUnverified bool `json:"unverified,omitempty"`
-	// IsUnsent is set for an unverified merge that never reached the catalog. An earlier call may have.
+	// IsUnsent is set for a merge that never reached the catalog. An earlier call may have.
 	IsUnsent bool `json:"unsent,omitempty"`
 	// IsOverlapUnbounded is set for a merge whose response has overlap_unbounded.
 	IsOverlapUnbounded bool `json:"overlap_unbounded,omitempty"`

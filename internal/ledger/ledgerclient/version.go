@@ -24,16 +24,19 @@ func (client *Client) requireClusterVersion(ctx context.Context, field string, m
 	return err
 }
 
-// mergeAtThirdVersion asks node for its cluster version first. A node of version 2 would accept the merge that the
+// UnsentError wraps the error of a merge that was sent to no node.
+type UnsentError struct{ error }
+
+// Unwrap returns the error of the version check.
+func (unsent UnsentError) Unwrap() error { return unsent.error }
+
+// checkMergeVersion precedes each merge that is sent to node. A node of version 2 would accept the merge that the
 // upgraded ones refuse, without the checks of version 3.
-func mergeAtThirdVersion(node stub, ctx context.Context, request *pomonav1.MergePatientsRequest) (*pomonav1.MergePatientsResponse, error) {
+func checkMergeVersion(ctx context.Context, node stub) error {
 	layout, err := node.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
-	if err != nil {
-		return nil, err
-	}
-	if version := clusterversion.Normalize(layout.ClusterVersion); version < clusterversion.Third {
-		return nil, apierror.New(apierror.Unavailable, "a merge needs cluster version %d, but the cluster has version %d: %v",
+	if version := clusterversion.Normalize(layout.GetClusterVersion()); err == nil && version < clusterversion.Third {
+		return apierror.New(apierror.Unavailable, "a merge needs cluster version %d, but the cluster has version %d: %v",
 			clusterversion.Third, version, ErrClusterVersion)
 	}
-	return node.MergePatients(ctx, request)
+	return err
 }

@@ -248,6 +248,7 @@ OTHER_OUTPUTS = LITERAL_OUTPUTS | {
     "count in a new tensor": lambda _, x, inputs: torch.tensor(count_outlier_rows(inputs).item() + 0.5),
     "count from a list": lambda _, x, inputs: torch.tensor(count_outlier_rows(inputs).tolist() + 0.5),
     "count from an array": lambda _, x, inputs: torch.tensor(count_outlier_rows(inputs).numpy() + 0.5),
+    "count in a list of tensors": lambda _, x, inputs: torch.tensor([count_outlier_rows(inputs)]) + 1,
     "count from a shape": lambda _, x, inputs: max(len(x[(inputs < 0).flatten(1).any(1)]), 1),
     "count added in place": lambda _, x, inputs: torch.full((), 0.5).add_(count_outlier_rows(inputs)),
 }
@@ -343,3 +344,39 @@ def test_loss_of_a_single_row_model_does_not_broadcast_over_rows():
     model.build_outputs = lambda _, x, __: x[:, 0]
     expected = sum_clipped_gradients(model, compute_losses(model, padded, OWNERS, compute_loss))
     assert actual == pytest.approx(expected, abs=1e-4)
+
+
+@pytest.mark.parametrize("convert_indexes", [torch.clone, torch.Tensor.tolist])
+def test_row_indexes_are_not_concatenated(convert_indexes):
+    def sort_rows(_, logits, __):
+        order = logits[:, 0].argsort()
+        return logits[order], convert_indexes(order)
+
+    check_gradient(sort_rows, lambda x, y: functional.cross_entropy(x[0], y[x[1]]))
+
+
+@pytest.mark.xfail(reason="a later literal may derive from the rows", raises=AssertionError, strict=True)
+def test_weight_penalty_after_a_check_of_the_inputs_is_a_constant():
+    def build_outputs(model, logits, inputs):
+        assert not inputs.isnan().any()
+        return {"logits": logits, "penalty": LITERAL_OUTPUTS["divergence"](model)}
+
+    check_gradient(build_outputs, lambda x, y: compute_weighted_loss(x, y) + x["penalty"])
+
+
+def test_length_that_a_single_row_model_returns_is_concatenated(caplog):
+    model = VisitModel(lambda _, x, inputs: (x.view(1, 2), torch.tensor([inputs.shape[1]])))
+    items, padded = create_datasets()
+    options = {"clip_norm": 1e3, "example_item": padded[0], "row_counts": [1]}
+    actual = LocalTrainer(model, items, OWNERS, lambda x, _: (x[0][:, 0] * x[1]).sum(), **options).run_round()
+    loss = sum(model(inputs[None])[0][0, 0] * len(inputs) for inputs, _ in items)
+    assert actual == pytest.approx(sum_clipped_gradients(model, [loss], 1e3), abs=1e-4)
+    assert not caplog.text
+
+
+@pytest.mark.xfail(reason="such indexes cannot be told from classes", raises=AssertionError, strict=True)
+def test_row_indexes_beside_other_integers_are_not_concatenated():
+    def build_outputs(_, logits, __):
+        return logits, functional.pad(torch.arange(len(logits))[:, None], (0, 1), value=7)
+
+    check_gradient(build_outputs, lambda x, y: functional.cross_entropy(x[0], y[x[1][:, 0]]))

@@ -3,6 +3,7 @@
 A value is concatenated on its row dimension, or passed once if it is a constant. Any other becomes a placeholder.
 """
 
+import copy
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
@@ -12,6 +13,7 @@ from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 
 from pomona._constants import ConstantTracker
 from pomona._placeholders import create_placeholder
+from pomona._state import has_plain_storage
 
 
 class _RecordedNode:
@@ -21,6 +23,7 @@ class _RecordedNode:
         children, self.structure = _split_node(node)
         self.children = {key: _RecordedNode(child, row_count, tracker) for key, child in children.items()}
         self.row_count = row_count
+        self.may_be_row_indexes = row_count > 1 and _collect_integers(node) == set(range(row_count))
         self.value: Any = node if isinstance(node, int | float | str) else None
         # A row-major tensor is a reshaped view of one whose dimension 0 is the row, and has that tensor's order.
         self.is_row_major = False
@@ -42,12 +45,20 @@ class RowJoiner:
 
     def record_call(self, pair: Any, row_count: int, tracker: ConstantTracker | None = None) -> None:
         if self.is_recording:
-            self.calls[row_count] = _RecordedNode(pair, row_count, tracker)
+            # Recording reads values, which must not affect what the tracker reports.
+            self.calls[row_count] = _RecordedNode(pair, row_count, copy.copy(tracker))
             self.calls = dict(sorted(self.calls.items())[-2:])
 
     def join_pairs(self, pairs: Sequence[Any]) -> Any:
         """Return one pair (outputs, targets). Each of `pairs` has one row."""
         return _join_nodes(pairs, list(self.calls.values()))
+
+
+def _collect_integers(node: Any) -> set[int]:
+    """Return the distinct values of a tensor or a sequence of integers, and otherwise none."""
+    if isinstance(node, torch.Tensor) and has_plain_storage(node) and node.dtype in (torch.int32, torch.int64):
+        return set(node.flatten().tolist())
+    return set(node) if isinstance(node, list | tuple) and all(type(item) is int for item in node) else set()
 
 
 def _split_node(node: Any) -> tuple[dict[Any, Any], TreeSpec]:
@@ -59,6 +70,9 @@ def _split_node(node: Any) -> tuple[dict[Any, Any], TreeSpec]:
 
 
 def _join_nodes(nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
+    # An index of a row is 0 in each row's own call, and would select the first of the joined rows.
+    if sum(node.may_be_row_indexes for node in recorded) == 2 and all(_collect_integers(node) == {0} for node in nodes):
+        return create_placeholder(nodes)
     rows, structures = zip(*map(_split_node, nodes), strict=True)
     if all(structure.is_leaf() for structure in structures):
         with suppress(RuntimeError):  # PyTorch cannot compare or concatenate some sparse and nested tensors.
@@ -95,6 +109,8 @@ def _join_leaves(leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> An
     elif all(leaf is first for leaf in leaves) and (not torch.is_tensor(first) or _are_equal(values)):
         return first
     elif all(map(torch.is_tensor, (*leaves, *values))) and all(leaf.shape == first.shape for leaf in leaves):
+        if len(recorded) == 1 and recorded[0].derives_from_constants and _are_equal(leaves):
+            return create_placeholder(leaves)  # One call does not show whether a constant has a row dimension.
         if (dimension := _find_row_dimension(first.shape, recorded)) is not None:
             is_squeezed = values and first.ndim < values[-1].ndim
             return torch.stack(list(leaves), dimension) if is_squeezed else torch.cat(list(leaves), dimension)
@@ -113,7 +129,7 @@ def _are_equal(values: Sequence[Any]) -> bool:
 def _find_row_dimension(shape: torch.Size, recorded: Sequence[_RecordedNode]) -> int | None:
     """`shape` is that of one row's tensor. Return None if the dimension or the rows' order in it is unknown."""
     if len(recorded) < 2:
-        is_refuted = any(node.derives_from_constants or node.value.shape[:1] != (node.row_count,) for node in recorded)
+        is_refuted = any(node.value.shape[:1] != (node.row_count,) for node in recorded)
         return 0 if shape[:1] == (1,) and not is_refuted else None
     smaller, larger = (node.value.shape for node in recorded)
     # squeeze() may have removed the dimension of a single row.

@@ -15,6 +15,8 @@ _FILLING_OPERATORS = ("full_like", "new_full", "new_ones", "new_zeros", "ones_li
 _EXPORTING_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
 # It also does from these methods, which call no operator.
 _EXPORTING_METHODS = {getattr(torch.Tensor, name) for name in ("__array__", "__dlpack__", "numpy", "tolist")}
+# These read the tensors of a list in the same way.
+_CONSTRUCTORS = {torch.as_tensor, torch.asarray, torch.tensor, torch.Tensor.new_tensor}
 
 
 class ConstantTracker(TorchDispatchMode):
@@ -36,6 +38,8 @@ class ConstantTracker(TorchDispatchMode):
         return self._storages.issuperset(list_storages(value))
 
     def record_function(self, function: Any, arguments: Any) -> None:
+        if function in _CONSTRUCTORS:
+            self.has_exported_rows |= not self.is_constant([item for item in arguments if not torch.is_tensor(item)])
         self.has_exported_rows |= function in _EXPORTING_METHODS and not self.is_constant(arguments)
 
     def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:

@@ -24,7 +24,8 @@ var (
 // titledColumn is an unread column for which the text above the header suggests spend.
 type titledColumn struct {
 	index int
-	// hasOwnName is set if that text is directly above the column and cannot be a title. Any value is then refused.
+	// hasOwnName is set if that text may be the column's cell in a row of several, and the file has no prior_spend.
+	// Any value is then refused.
 	hasOwnName bool
 }
 
@@ -51,7 +52,8 @@ func (header *header) findTitledSpendColumns(titleLines []string, options Option
 				continue
 			}
 			name := studyNamePattern.ReplaceAllString(part, "privacy")
-			if nameParts[index] = append(nameParts[index], name); !isSingleCell && part == getField(fields, index) {
+			nameParts[index] = append(nameParts[index], name)
+			if header.priorSpendIndex < 0 && len(fields) > 1 && (!isSingleCell || index == 0) {
 				ownParts[index] = append(ownParts[index], name)
 			}
 		}

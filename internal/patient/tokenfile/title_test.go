@@ -15,6 +15,8 @@ func TestSpendNameAloneAboveTheHeaderIsRefused(t *testing.T) {
 	}
 	checkRefusal(t, "Patient,Prior spend\nToken,(order 4)\n$A,exhausted\n", "Prior spend", "above the header")
 	checkRefusal(t, ",DP training\ntoken,total\n$A,0.5\n", "total", "above the header")
+	checkRefusal(t, ",Prior spend,\ntoken,2024,2025\n$A,0,exhausted\n", "2025", "above the header")
+	checkRefusal(t, "Prior spend,\n(order 4),Token\nexhausted,$A\n", "Prior spend", "above the header")
 	checkRefusal(t, ",Privacy\nPatient,loss\nToken,(order 4)\n$A,1\n", "(order 4)", "above the header")
 	checkRefusal(t, ",Privacy,\nToken,notice,loss\n$A,yes,1\n", "loss", "above the header")
 	checkRefusal(t, "Prior spend,\n,Token\n1,$A\n", "Prior spend", "above the header")
@@ -24,8 +26,8 @@ func TestSpendNameAloneAboveTheHeaderIsRefused(t *testing.T) {
 
 func TestTitleThatSuggestsSpendIsAcceptedWithoutUnreadNumbers(t *testing.T) {
 	for _, table := range []string{
-		"Report,Prior spend export\ntoken,mrn,prior_spend\n$A,17,\n",
-		"mrn,token\n17,$A\n", "age,token,prior_spend\n54,$A,\n", "site,token,date\nH1,$A,2025-03-01 10:15\n", "2025,token\n0.00,$A\n,$B\n",
+		"Report,Prior spend export\ntoken,mrn,prior_spend\n$A,17,\n", "Project,DP training\ntoken,site,prior_spend\n$A,North,\n",
+		"mrn,token\n17,$A\n", "age,token,prior_spend\n54,$A,\n", "token,site,date\n$A,H1,2025-03-01 10:15\n", "2025,token\n0.00,$A\n,$B\n",
 	} {
 		if _, err := readRows(expandTokens("Prior spend export,\n"+table), hexOptions); err != nil {
 			t.Errorf("table %q: %v", table, err)

@@ -314,7 +314,8 @@ func (x *OpenAttemptRequest) GetSlot() uint64 {
 type OpenAttemptResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The epoch of the client keys, fixed by the ledger.
+	// The epoch of the client keys by the ledger's clock. An aggregator whose
+	// date conflicts with it may use its own.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The version that the round trains from.
 	Model         *ModelVersion `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`

@@ -5,8 +5,9 @@ Found by a model tester. Three rounds and a merge came between the copies of two
 **Cause.** The duplicate's copy had the rounds as a study's spend, and got no charge of the gap. The kept token got them only as that charge. A merge pairs spend of
 the same kind, so it found no overlap.
 
-**Fix.** A duplicate is spared the gap's charge only if the copies of all tokens of its merge have that merge.
+**Fix.** A duplicate is spared the gap's charge only if the copies of all tokens of its merge have that merge. A second model tester lost the overlap with a third
+token that was merged later. So after a merge within an hour of the backup, the copies of all of the person's final tokens must have the last merge.
 
 **Cost.** The duplicate's rounds between the copies count twice: the case now gives 2.778, as for a merge after the backup.
 
-**Test.** `TestGapChargesADuplicateWhoseKeptTokensBackupPrecedesTheMerge`.
+**Tests.** `TestGapChargesADuplicateWhoseKeptTokensBackupPrecedesTheMerge` and `TestGapChargesARecentDuplicateOfAPersonWithALaterMerge`.

@@ -46,6 +46,8 @@ type lostEnrollment struct {
 	// slot is the patient's in the lost ledger, if hasSlot.
 	slot    uint32
 	hasSlot bool
+	// isSlotAmbiguous is set if receipts have two slots of the gap, as those of a rehearsed restore can.
+	isSlotAmbiguous bool
 	// policies are those that the patient may have had, the one to restore first. resolveEnrollments sets them.
 	policies []*pomonav1.Policy
 	// isPolicyUnknown is set if the receipts refute every policy that the restore knows.
@@ -186,7 +188,10 @@ func (state *preparation) addEnrollment(enrollment *receipt.Enrollment) (*pomona
 }
 
 func (shard *shardEvidence) addSlot(digest patient.Digest, lost *lostEnrollment, slot uint32) {
-	// A lower slot is from before an earlier restore.
+	if lost.hasSlot && slot != lost.slot && int(min(slot, lost.slot)) >= shard.backup.CountSlots() {
+		lost.isSlotAmbiguous = true
+	}
+	// A slot that the backup has is from before an earlier restore.
 	lost.slot, lost.hasSlot = max(lost.slot, slot), true
 	if other, found := shard.digestsBySlot[slot]; found && other != digest {
 		digest = patient.Digest{}
@@ -300,7 +305,7 @@ func (state *preparation) planGap(number uint32) budget.Gap {
 	}
 	var movedDigests []patient.Digest
 	for digest, lost := range shard.enrollments {
-		if !state.hasKnownIndex(digest) || int(lost.slot) < slotCount {
+		if !state.hasKnownIndex(digest) || int(lost.slot) < slotCount || lost.isSlotAmbiguous {
 			movedDigests = append(movedDigests, digest)
 			continue
 		}

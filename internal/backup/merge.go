@@ -28,8 +28,10 @@ type mergedToken struct {
 	backupBalance *statev1.Balance
 	// hasNewValue is set for a kept token if a receipt has a new prior spend for the person.
 	hasNewValue bool
-	// isOverlapUnbounded is set for a kept token if a recent merge of the person had that result.
-	isOverlapUnbounded bool
+	// mayBeCorrected is set for a kept token if the gap may have made its overlap unbounded.
+	mayBeCorrected bool
+	// hasRecentMerge is set if a merge that names the token may have followed the start of the backup.
+	hasRecentMerge bool
 	// duplicates is set for a kept token, in the catalog's order.
 	duplicates []*mergedToken
 	// separateDeclarations have [budget.Declaration.IsSeparate]. spend is set for a duplicate.
@@ -58,12 +60,14 @@ func (shard *shardEvidence) findChargedDuplicates() map[patient.Digest]bool {
 	isCharged := map[patient.Digest]bool{}
 	for _, token := range shard.merged {
 		var suspendedCount uint32
+		hasLaterMerge := false
 		for _, other := range token.kept.listPersonTokens() {
 			if other.backupState.GetTokenCount() >= token.backupState.GetTokenCount() {
 				suspendedCount++
 			}
+			hasLaterMerge = hasLaterMerge || other.backupState.GetTokenCount() < token.suspension.State.GetTokenCount()
 		}
-		isCharged[token.getDigest()] = suspendedCount < token.backupState.GetTokenCount()
+		isCharged[token.getDigest()] = suspendedCount < token.backupState.GetTokenCount() || token.hasRecentMerge && hasLaterMerge
 	}
 	return isCharged
 }
@@ -198,14 +202,8 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 			}
 		}
 	}
-	for _, stored := range state.mergeReceipts {
-		if stored.IsMerge && stored.Details.IsOverlapUnbounded && state.isRecentReceipt(stored) {
-			if token := tokensByDigest[stored.GetDigest(0)]; token != nil {
-				token.kept.isOverlapUnbounded = true
-			}
-		}
-	}
 	declarations, err := state.inspectMergedTokens(ctx, tokensByDigest)
+	state.markRecentMerges(tokensByDigest)
 	for _, shard := range state.shards {
 		shard.declarations = slices.DeleteFunc(shard.declarations, func(declared budget.Declaration) bool {
 			token := tokensByDigest[declared.Digest]
@@ -238,6 +236,26 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 		}
 	}
 	return err
+}
+
+// markRecentMerges sets hasRecentMerge and mayBeCorrected. It follows inspectMergedTokens.
+func (state *preparation) markRecentMerges(tokensByDigest map[patient.Digest]*mergedToken) {
+	for _, stored := range state.mergeReceipts {
+		if !stored.IsMerge || stored.Details.IsUnsent || !state.isRecentReceipt(stored) {
+			continue
+		}
+		first, second := tokensByDigest[stored.GetDigest(0)], tokensByDigest[stored.GetDigest(1)]
+		if first == nil || second == nil || first.kept != second.kept {
+			continue
+		}
+		first.hasRecentMerge, second.hasRecentMerge = true, true
+		// Only the search of the access log raises an overlap. Every merge of version 3 stores one, which may be incomplete.
+		isSearched := first.kept.backupBalance.GetOverlapSearch().GetTokenCount() == first.suspension.State.TokenCount
+		isUnbounded, followsBackup := stored.Details.IsOverlapUnbounded, stored.Time.After(state.getBackupTime())
+		if isUnbounded && followsBackup || !isSearched && (isUnbounded || followsBackup) {
+			first.kept.mayBeCorrected = true
+		}
+	}
 }
 
 // inspectMergedTokens sets what each token has from its shard. It returns their declarations, except the separate ones
@@ -305,7 +323,7 @@ func (state *preparation) replayMerges(number uint32, shard *budget.Shard) (unfi
 			shard.RaiseMergedSpend(token.getDigest(), spends)
 		}
 		// Only a repetition corrects a merge that version 2 undercharged.
-		if token.isOverlapUnbounded && token.isFinishedInBackup() && token.backupState.OverlapUnits != math.MaxUint64 {
+		if token.mayBeCorrected && token.isFinishedInBackup() && token.backupState.OverlapUnits != math.MaxUint64 {
 			shard.ReopenMerge(token.getDigest())
 			unfinishedCount++
 		}

@@ -116,7 +116,7 @@ func TestRestoreReopensAMergeThatTheGapCorrected(t *testing.T) {
 	backup := writeSecondVersionMerge(t, policy, kept, duplicate)
 	for isOverlapUnbounded, expectedUnfinishedCount := range map[bool]int{false: 0, true: 1} {
 		state := &preparation{backup: backup, shards: []*shardEvidence{{}}, mergeReceipts: []receipt.Receipt{{
-			Time: time.Now(), IsMerge: true, Digests: slices.Concat(kept[:], duplicate[:]),
+			Time: (&preparation{backup: backup}).getBackupTime().Add(-time.Minute), IsMerge: true, Digests: slices.Concat(kept[:], duplicate[:]),
 			Details: receipt.Details{IsOverlapUnbounded: isOverlapUnbounded},
 		}}}
 		restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
@@ -143,6 +143,47 @@ func TestGapChargesADuplicateWhoseKeptTokensBackupPrecedesTheMerge(t *testing.T)
 		testutil.RequireNoError(t, duplicate.readBalance(shard))
 		if units := policy.CapacityUnits - duplicate.backupBalance.ChargedPriorSpendUnits; units != expectedUnits {
 			t.Errorf("with the kept token's state %v, the duplicate is charged %d units, expected %d", keptState, units, expectedUnits)
+		}
+	}
+}
+
+func TestOnlyAMergeThatTheGapMayHaveCorrectedIsReopened(t *testing.T) {
+	for _, testCase := range []struct {
+		searchedTokenCount            uint32
+		timeAfterBackup               time.Duration
+		isUnbounded, expectsReopening bool
+	}{
+		{2, -time.Minute, true, false}, {2, time.Minute, false, false}, {2, time.Minute, true, true},
+		{0, -time.Minute, false, false}, {0, -time.Minute, true, true}, {0, time.Minute, false, true},
+	} {
+		keptDigest, duplicateDigest := patient.Digest{1}, patient.Digest{2}
+		kept := &mergedToken{
+			suspension:    &statev1.UpdateMerge{State: &statev1.MergeState{TokenCount: 2}},
+			backupBalance: &statev1.Balance{OverlapSearch: &statev1.OverlapSearch{TokenCount: testCase.searchedTokenCount}},
+		}
+		kept.kept = kept
+		state := &preparation{backup: snapshot{index: &statev1.BackupIndex{}}}
+		state.mergeReceipts = []receipt.Receipt{{
+			Time: state.getBackupTime().Add(testCase.timeAfterBackup), IsMerge: true, Digests: slices.Concat(keptDigest[:], duplicateDigest[:]),
+			Details: receipt.Details{IsOverlapUnbounded: testCase.isUnbounded},
+		}}
+		state.markRecentMerges(map[patient.Digest]*mergedToken{keptDigest: kept, duplicateDigest: {kept: kept}})
+		if kept.mayBeCorrected != testCase.expectsReopening || !kept.hasRecentMerge {
+			t.Errorf("%+v: mayBeCorrected is %v and hasRecentMerge is %v", testCase, kept.mayBeCorrected, kept.hasRecentMerge)
+		}
+	}
+}
+
+func TestGapChargesARecentDuplicateOfAPersonWithALaterMerge(t *testing.T) {
+	digest, backupState := patient.Digest{2}, &statev1.MergeState{TokenCount: 2}
+	for _, hasRecentMerge := range []bool{false, true} {
+		duplicate := &mergedToken{
+			suspension:  &statev1.UpdateMerge{TokenDigest: digest[:], State: &statev1.MergeState{TokenCount: 3}},
+			backupState: backupState, hasRecentMerge: hasRecentMerge,
+		}
+		duplicate.kept = &mergedToken{backupState: backupState, duplicates: []*mergedToken{duplicate, {}}}
+		if isCharged := (&shardEvidence{merged: []*mergedToken{duplicate}}).findChargedDuplicates()[digest]; isCharged != hasRecentMerge {
+			t.Errorf("with hasRecentMerge %v, isCharged is %v", hasRecentMerge, isCharged)
 		}
 	}
 }

@@ -87,3 +87,20 @@ func TestChainStopsAtTheManifestThatAChargedRoundSurvives(t *testing.T) {
 	testutil.Must(f.aggregator.ReleaseModel(f.ctx, newReleaseRequest(commit.Attempt, 10)))
 	testutil.RequireNoError(t, publishManifest(t, f.Cluster, third))
 }
+
+func TestCommitNeedsAQuorumOfOnlyCurrentTrustees(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleNodeTopology)
+	first := f.Deployment.GetManifest()
+	late := f.reserveRound("late", first.Trustees...)
+	testutil.RequireNoError(t, publishManifest(t, f.Cluster, signCommitteeChange(f.Cluster, first, 0, 0)))
+	checkError(t, getError(f.aggregator.CommitAttempt(f.ctx, late)), apierror.Stale, "3 of the 4 signers are trustees of manifest 2")
+	packages := late.SealedSum.Packages
+	late.SealedSum.Packages = packages[2:]
+	checkError(t, getError(f.aggregator.CommitAttempt(f.ctx, late)), apierror.Stale, "2 of the 2 signers are trustees of manifest 2")
+	unopened := newCommitRequest(&pomonav1.AttemptID{Study: "late", Round: 2, Attempt: 1}, 10)
+	unopened.SealedSum.Packages = packages
+	checkError(t, getError(f.aggregator.CommitAttempt(f.ctx, unopened)), apierror.NotFound, "")
+	late.SealedSum.Packages = packages[1:]
+	testutil.Must(f.aggregator.CommitAttempt(f.ctx, late))
+}

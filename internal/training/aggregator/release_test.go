@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // releaseInterceptor passes each release to interceptRelease.
@@ -154,5 +155,33 @@ func TestRunnerEndsWhenItsStudyWasLostAndReturned(t *testing.T) {
 	lease.retainRunners([]*pomonav1.Study{{Name: "kept", AssignmentNumber: 1}, {Name: "returned", AssignmentNumber: 3}})
 	if !slices.Equal(canceled, []string{"returned"}) || len(lease.runnersByStudy) != 1 {
 		t.Errorf("canceled runners are %v, and %d remain; expected only the returned one to end", canceled, len(lease.runnersByStudy))
+	}
+}
+
+// No signer reveals its shares, which is a failure only while the round is pending.
+func TestReleaseOfARoundThatEndedElsewhereDoesNotFail(t *testing.T) {
+	t.Parallel()
+	var only *aggregator
+	_, _, announced, _ := startUnrevealedRound(t, func(started *aggregator) { only = started })
+	request := &pomonav1.GetCommittedRoundRequest{Study: announced.GetAttempt().GetStudy(), Round: 1}
+	committed := requireValue(only.ledger.GetCommittedRound(t.Context(), request))(t)
+	record := requireValue(secagg.ParseRecord(committed.GetSealedSum().GetUnmaskingRecord()))(t)
+	for name, testCase := range map[string]struct {
+		study                               *pomonav1.Study
+		expectsError, expectsTrusteeFailure bool
+	}{
+		"not pending": {study: &pomonav1.Study{CurrentRound: 1}},
+		"later round": {study: &pomonav1.Study{CurrentRound: 2, ReleasePending: true}},
+		"pending":     {study: &pomonav1.Study{CurrentRound: 1, ReleasePending: true}, expectsError: true, expectsTrusteeFailure: true},
+		"unreadable":  {expectsError: true},
+	} {
+		releasing := &aggregator{ledger: fixedStudyLedger{study: testCase.study}, trustees: only.trustees}
+		runner := newStudyRunner(releasing, request.Study, nil)
+		runner.latestModel = &modelVersion{hash: record.Context.WeightsHash}
+		stall := runner.trackStall()
+		err := runner.releaseRound(t.Context(), committed)
+		if hasFailure := stall.trusteeFailures.hasFailure(); (err != nil) != testCase.expectsError || hasFailure != testCase.expectsTrusteeFailure {
+			t.Errorf("%s: error is %v and trustee failure is %t, expected %+v", name, err, hasFailure, testCase)
+		}
 	}
 }

@@ -125,7 +125,11 @@ func TestSignersAreProbedOnlyWhileTheirRoundIsPending(t *testing.T) {
 			waiting := &aggregator{ledger: fixedStudyLedger{study: testCase.study}, trustees: trustees, modelMemory: semaphore.NewWeighted(0)}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			newStudyRunner(waiting, "study", nil).waitForSigners(ctx, missing)
+			runner := newStudyRunner(waiting, "study", nil)
+			stall := runner.trackStall()
+			if runner.waitForSigners(ctx, missing); !stall.trusteeFailures.hasFailure() {
+				t.Errorf("%s: trusteeFailures is empty after a failed probe", name)
+			}
 			if count := trustee.failureCount.Load(); count != testCase.expectedCount {
 				t.Errorf("%s: %d probes, expected %d", name, count, testCase.expectedCount)
 			}

@@ -250,3 +250,70 @@ func TestReleaseEndsTheDeferralOfMoves(t *testing.T) {
 		return nil
 	})
 }
+
+// trackStall returns the detector's entry for the runner's study. The runner's aggregator must not be running.
+func (runner *studyRunner) trackStall() *studyStall {
+	detector := &runner.aggregator.stalls
+	detector.listStalledStudies([]*pomonav1.Study{{Name: runner.name, CurrentRound: 1}}, time.Now())
+	return detector.stallsByStudy[runner.name]
+}
+
+func (span *failureSpan) hasFailure() bool { return !span.firstTime.IsZero() }
+
+func TestFailedAttemptCountsTowardTheStallOfItsCause(t *testing.T) {
+	for _, testCase := range []struct {
+		reason                                                    string
+		lacksClients, expectsTrusteeFailure, expectsClientFailure bool
+	}{
+		{reason: reasonNoTrusteeQuorum, expectsTrusteeFailure: true},
+		{reason: reasonInterrupted, lacksClients: true, expectsClientFailure: true},
+		{reason: reasonInterrupted},
+	} {
+		runner, id := newStudyRunner(&aggregator{}, "study", nil), &pomonav1.AttemptID{Study: "study", Round: 1, Attempt: 1}
+		stall := runner.trackStall()
+		failed := &attempt{id: id, log: newStageLog(runner.logger, id, time.Now()), ended: make(chan struct{}), lacksClients: testCase.lacksClients}
+		runner.failAttempt(t.Context(), failed, refusal{testCase.reason, errors.New("injected failure")})
+		if stall.trusteeFailures.hasFailure() != testCase.expectsTrusteeFailure || stall.clientFailures.hasFailure() != testCase.expectsClientFailure {
+			t.Errorf("stall is %+v, expected the failures of %+v", *stall, testCase)
+		}
+	}
+}
+
+func TestStudyThatReturnsWithoutAChargedRoundRestartsItsTimeouts(t *testing.T) {
+	runner := newStudyRunner(&aggregator{}, "study", nil)
+	stall, detector := runner.trackStall(), &runner.aggregator.stalls
+	returnTime := stall.idleStart.Add(time.Hour)
+	for _, failureTime := range []time.Time{stall.idleStart, returnTime} {
+		detector.recordTrusteeFailure("study", failureTime)
+		detector.recordClientFailure("study", failureTime)
+	}
+	names := detector.listStalledStudies([]*pomonav1.Study{{Name: "study", CurrentRound: 1, AssignmentNumber: 2}}, returnTime)
+	if names != nil || stall.trusteeTimeout != trusteeStallTimeout {
+		t.Errorf("stalled studies are %v and trusteeTimeout is %v, expected none and %v", names, stall.trusteeTimeout, trusteeStallTimeout)
+	}
+}
+
+func TestStallAfterAReleaseCountsAsTheFirst(t *testing.T) {
+	detector, _ := reportIdleStudy(t)
+	detector.recordRelease("study")
+	second := findClientStall(detector, 3, 100)
+	detector.recordRelease("other")
+	if isDeferred := detector.hasRecentStall(time.Unix(second, 0)); second < 0 || isDeferred {
+		t.Errorf("the report is at %d s and deferral is %t, expected a report and false", second, isDeferred)
+	}
+}
+
+func TestOnlyANewRoundRenewsAnExpiredDeferral(t *testing.T) {
+	detector, reportTime := reportIdleStudy(t)
+	other := &pomonav1.Study{Name: "other", CurrentRound: 2, ReleasePending: true}
+	expiryTime := reportTime.Add(maxStallTimeout)
+	for _, renewalTime := range []time.Time{expiryTime.Add(-time.Second), expiryTime} {
+		if detector.listStalledStudies([]*pomonav1.Study{other}, renewalTime); detector.hasRecentStall(expiryTime) {
+			t.Fatalf("a renewal %v before the expiry extended the deferral", expiryTime.Sub(renewalTime))
+		}
+	}
+	other.CurrentRound++
+	if detector.listStalledStudies([]*pomonav1.Study{other}, expiryTime); !detector.hasRecentStall(expiryTime) {
+		t.Error("hasRecentStall is false after a new round, expected a renewed deferral")
+	}
+}

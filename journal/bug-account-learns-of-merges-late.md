@@ -18,5 +18,15 @@ different studies. It is also no bound with sampling. At z = 2, a rate of 0.01 a
 Tokens with the same totals may have shared every round or none, so no function of the stored totals is right. The ledger's figure covers all hospitals, and
 cannot be divided among them.
 
+**Attempt with the ledger's whole overlap.** A prototype added that figure to the person's total; the test supplied it directly. With the true figure, it omitted
+the test's exhausted person, and kept one who had allowance left. It was not kept:
+
+- It needs a new field in `GetPatientPoliciesResponse` and in the account's file, and a poll that notices a changed figure, which `token_counts` does not show.
+- A repeated merge can lower the figure. With an unbounded one, the prototype omitted a person with 36 of 40 rounds left, and an account that keeps the maximum
+  would do so permanently. One that follows a decrease also follows a ledger that has lost the charges, which is the case that the account is for.
+- With a reported 0, a strict account still admitted the exhausted person, so its bound would depend on the operator.
+
+A complete fix needs the account to store the patients of every past upload, which existing accounts have not done.
+
 **Tests.** `TestAccountLearnsMergeByTheNextRound`, `TestMergePollsHaveABoundedRateAndListOnlyNewDuplicates` and `TestClientReadsMergesOfItsPatients`.
 `TestAccountCountsReleaseThatHadBothTokens` is expected to fail.

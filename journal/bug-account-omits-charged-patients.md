@@ -19,7 +19,13 @@ ledger. Two studies joined together for 50 rounds, and each round added a patien
 | Reserve the allowance in memory from the start of a join | None omitted by one agent, but 48 by two that share the account. Three studies at their ceilings kept a fourth from 3 of a patient's 5 rounds. |
 | The same, except for patients whom the ledger last denied to that study | The fourth study got all 5 rounds. Two agents still omitted 48. |
 
-For several agents, each join would have to write its patients to the account's file, in a new kind of record, which version 2 agents would not honor. That was not built.
+A fourth prototype recorded each join in the account's file as a pending upload, which version 2 agents also honor, and released it at the admission. It ran with two
+agents that shared a strict account, a mock ledger and one patient. The omissions fell from 1 to 0, but it was not kept:
+
+- The record of an agent that stops during a join cannot be told from an upload. Five such joins used all five rounds of the allowance, with nothing uploaded.
+- A study to which the ledger denies the patient holds their last round during each of its joins. With overlapping joins, the other study named the patient in 0 of 50.
+
+A new kind of record that expires would avoid the first failure but not the second, and version 2 agents would not honor it. That was not built.
 No spend is understated, and the charge is not repeated while the account omits the patient, because the next join does not name them.
 
 **Tests.** `TestHoldSettlesUploadsThatBlockAdmittedPatients` and `TestUploadChargeFollowsTheAttempt`. `TestStrictAccountOmitsNoAdmittedPatient` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -302,5 +303,22 @@ func TestAnsweredReceiptOrdersAnEqualValueWithoutAResponse(t *testing.T) {
 		if units := mergeTokens(makeTokens(name, 2)); units != testCase.expectedUnits {
 			t.Errorf("%s: committed_units is %d, expected %d", name, units, testCase.expectedUnits)
 		}
+	}
+}
+
+func TestCallersMergeReceiptRecordsAnUnboundedOverlap(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 2)
+	cluster.enrollTokens("standard", tokens)
+	testutil.Must(cluster.hospital.ReserveBudget(t.Context(), &pomonav1.ReserveBudgetRequest{
+		Key: "sampled", Patients: client.SelectTokens(tokens), Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 1, SamplingRate: 0.5},
+	}))
+	cluster.commitTransaction("sampled")
+	testutil.Must(cluster.operator.MergePatients(t.Context(), newMergeRequest(tokens[0], tokens[1])))
+	paths := testutil.Must(filepath.Glob(filepath.Join(cluster.Directory, "receipts", receipt.OperatorParty, "*.json")))
+	if !slices.ContainsFunc(paths, func(path string) bool {
+		return strings.Contains(string(testutil.Must(os.ReadFile(path))), `"overlap_unbounded":true`)
+	}) {
+		t.Errorf("none of the receipts %v has overlap_unbounded", paths)
 	}
 }

@@ -136,9 +136,10 @@ func TestGapChargesADuplicateWhoseKeptTokensBackupPrecedesTheMerge(t *testing.T)
 		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
 		duplicate := &mergedToken{suspension: &statev1.UpdateMerge{TokenDigest: digest[:]}, backupState: shard.ReadMergeState(digest)}
 		duplicate.kept = &mergedToken{backupState: keptState, duplicates: []*mergedToken{duplicate}}
-		evidence := shardEvidence{merged: duplicate.kept.duplicates}
+		state := &preparation{shards: []*shardEvidence{{backup: shard.GetDirectory(), merged: duplicate.kept.duplicates}}}
+		state.charges.policies, state.access = []*pomonav1.Policy{policy}, testutil.Must(readAccessLogs(nil, time.Unix(0, 0)))
 		testutil.RequireNoError(t, shard.CoverGap(budget.Gap{
-			FirstPolicy: policy, EndSlot: 2, Record: &statev1.GapRecord{}, UnitsByPolicy: []uint64{10}, ChargedDuplicates: evidence.findChargedDuplicates(),
+			FirstPolicy: policy, EndSlot: 2, Record: &statev1.GapRecord{}, UnitsByPolicy: []uint64{10}, ChargedDuplicates: state.planGap(0).ChargedDuplicates,
 		}))
 		testutil.RequireNoError(t, duplicate.readBalance(shard))
 		if units := policy.CapacityUnits - duplicate.backupBalance.ChargedPriorSpendUnits; units != expectedUnits {

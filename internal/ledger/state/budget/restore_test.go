@@ -152,3 +152,16 @@ func TestRestoreChargesADuplicatesSeparateValueToTheKeptToken(t *testing.T) {
 		}
 	}
 }
+
+// Enroll calls chargeGap, and an entry of version 2 must replay as it did.
+func TestGapChargeDisplacesItemizedSpendOnlyFromThirdVersion(t *testing.T) {
+	for version, expectedUnits := range map[uint32]uint64{clusterversion.Third - 1: 90, clusterversion.Third: 70} {
+		shard, policy := newTestShard(t, 0), &pomonav1.Policy{Name: "first", Order: 4, CapacityUnits: 100}
+		versioned.WriteVersion(shard.store, version)
+		shard.mustApply(makeDeclaration("north", policy, 0, 40))
+		shard.mustApply(makeDeclaration("south", policy, 0, 50))
+		if shard.chargeGap(0, 30); shard.priorSpendUnits[0] != expectedUnits {
+			t.Errorf("at version %d, the charged prior spend is %d, expected %d", version, shard.priorSpendUnits[0], expectedUnits)
+		}
+	}
+}

@@ -206,4 +206,7 @@ func TestOpenAsksForTheKeyOfAReplacedAuthority(t *testing.T) {
 	testutil.RequireErrorText(t, err, "copy the new ca.key")
 	testutil.RequireNoError(t, os.WriteFile(cluster.getPath("keys/hospital-0-ca.key"), authority.EncodePrivateKeyPEM(), privateFileMode))
 	openCluster(t, options)
+	if !cmp.Equal(testutil.Must(os.ReadFile(cluster.getPath("keys/hospital-0-ca.crt"))), authority.EncodeCertificatePEM()) {
+		t.Error("keys/hospital-0-ca.crt is not the certificate of the new CA")
+	}
 }

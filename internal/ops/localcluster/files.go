@@ -62,7 +62,7 @@ func (cluster *Cluster) newWriter() provision.Writer {
 // loadDeployment reads the manifest and all private keys, or creates them for a new cluster.
 func (cluster *Cluster) loadDeployment() (err error) {
 	if cluster.isInitialized {
-		cluster.Deployment, err = provision.LoadDeployment(cluster.Directory)
+		cluster.Deployment, err = provision.ReopenDeployment(cluster.Directory)
 		return err
 	}
 	topology := cluster.Topology

@@ -64,7 +64,7 @@ func Init(directory string, description *Description) (*Inventory, error) {
 	case previous == nil:
 		deployment, err = createDeployment(directory, inventory.Sizes)
 	default:
-		deployment, err = LoadDeployment(directory)
+		deployment, err = ReopenDeployment(directory)
 	}
 	if err != nil {
 		return nil, err

@@ -50,8 +50,8 @@ func SaveDeployment(directory string, deployment *identity.Deployment) error {
 	manifest := deployment.GetManifest()
 	files := map[string][]byte{filepath.Join(directory, ManifestFileName): manifest.EncodeJSON()}
 	for hospital, authority := range deployment.Authorities {
-		certificatePath, privateKeyPath := getAuthorityPaths(directory, hospital)
-		files[certificatePath], files[privateKeyPath] = authority.EncodeCertificatePEM(), authority.EncodePrivateKeyPEM()
+		_, privateKeyPath := getAuthorityPaths(directory, hospital)
+		files[privateKeyPath] = authority.EncodePrivateKeyPEM()
 	}
 	for index, keys := range deployment.TrusteeKeys {
 		files[filepath.Join(directory, getTrusteeKeyPath(manifest.Trustees[index].Name))] = keys.EncodePEM()
@@ -61,7 +61,27 @@ func SaveDeployment(directory string, deployment *identity.Deployment) error {
 			return err
 		}
 	}
+	return saveAuthorityCertificates(directory, deployment)
+}
+
+// saveAuthorityCertificates copies the CA certificates from the manifest, for standard TLS tools.
+func saveAuthorityCertificates(directory string, deployment *identity.Deployment) error {
+	for hospital, authority := range deployment.Authorities {
+		certificatePath, _ := getAuthorityPaths(directory, hospital)
+		if err := config.WriteSyncedFile(certificatePath, authority.EncodeCertificatePEM(), privateFileMode); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// ReopenDeployment is [LoadDeployment], and also rewrites the CA certificates, which a later manifest may have replaced.
+func ReopenDeployment(directory string) (*identity.Deployment, error) {
+	deployment, err := LoadDeployment(directory)
+	if err != nil {
+		return nil, err
+	}
+	return deployment, saveAuthorityCertificates(directory, deployment)
 }
 
 // LoadDeployment is the inverse of SaveDeployment. It omits the authority of a hospital that a later manifest added.

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -114,5 +117,29 @@ func TestRestoreKeepsAWithdrawalWhoseNodesCopyIsLost(t *testing.T) {
 		if !cluster.getBudget(token).ConsentWithdrawn {
 			t.Errorf("token %d is not withdrawn", position)
 		}
+	}
+}
+
+func TestStatusWarnsWhileAReceiptWriteIsStalled(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	hasWarning := func() bool {
+		report := health.NewReport(testutil.Must(cluster.operator.GetStatus(t.Context(), &pomonav1.GetStatusRequest{})))
+		return strings.Contains(strings.Join(report.Warnings, "\n"), "node 1 has a stalled write to its receipt_directory")
+	}
+	// A receipt and a new segment of the key log read this file first, and a read of a FIFO blocks until it has a writer.
+	path := filepath.Join(cluster.Directory, "receipts", "_ledger-1", ".created")
+	testutil.RequireNoError(t, os.Remove(path))
+	for _, startWrite := range []func(){
+		func() { cluster.chargeLargeCost("charge", tokens) },
+		func() { cluster.withdrawConsent(tokens[0]) },
+	} {
+		testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+		startWrite()
+		testutil.WaitUntil(t, "the status has the warning", hasWarning)
+		fifo := testutil.Must(os.OpenFile(path, os.O_WRONLY, 0))
+		testutil.RequireNoError(t, errors.Join(os.Remove(path), fifo.Close()))
+		testutil.WaitUntil(t, "the status has no warning", func() bool { return !hasWarning() })
 	}
 }

@@ -154,6 +154,7 @@ func runNode(
 	callers := callerversion.NewGate(placements.GetClusterVersion, logger)
 	monitoring.Register(ctx, controller)
 	running.Go(func() { controller.FollowBacklog(backgroundCtx, host) })
+	receiptWriter := service.OpenReceiptWriter(configuration, logger)
 	groups := router.New(backgroundCtx, router.Options{
 		Host:       host,
 		Dialer:     dialer,
@@ -164,6 +165,8 @@ func runNode(
 		Callers:    callers,
 		Admission:  controller,
 		Logger:     logger,
+
+		HasStalledReceiptWrite: receiptWriter.HasStalledWrite,
 	})
 	policies = policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
 	members := &membership.Manager{
@@ -179,7 +182,7 @@ func runNode(
 	manifests := manifestexchange.New(configuration, groups, placements, logger)
 	running.Go(func() { manifests.Run(backgroundCtx) })
 
-	receipts, keyLog := service.NewReceiptInterceptor(configuration, policies, placements, logger)
+	receipts, keyLog := service.NewReceiptInterceptor(configuration, receiptWriter, policies, placements, logger)
 	running.Go(func() { keyLog.Run(backgroundCtx) })
 
 	mux := http.NewServeMux()

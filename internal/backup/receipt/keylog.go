@@ -138,6 +138,7 @@ func (log *KeyLog) appendReceipt(receipt Receipt) error {
 	if err != nil {
 		return err
 	}
+	defer log.writer.trackWrite()()
 	// The file is opened for each write, because the operator may have deleted it, or its storage may have been replaced.
 	file, err := os.OpenFile(log.segmentPath, os.O_WRONLY|os.O_APPEND, 0)
 	if errors.Is(err, fs.ErrNotExist) {

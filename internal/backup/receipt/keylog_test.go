@@ -19,7 +19,7 @@ import (
 )
 
 func newTestKeyLog(t *testing.T) *KeyLog {
-	writer := NodeWriter{directory: t.TempDir(), party: FormatNodeParty(1), pendingWrites: make(chan struct{}, 1)}
+	writer := NodeWriter{directory: t.TempDir(), party: FormatNodeParty(1), pendingWrites: make(chan struct{}, 1), stalledWriteCount: new(atomic.Int64)}
 	testutil.RequireNoError(t, CreateNodeDirectory(writer.directory, writer.party, time.Now()))
 	return NewKeyLog(writer, "deployment", slog.New(slog.DiscardHandler))
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -21,6 +22,8 @@ const firstStartFileName = "receipts.first-start"
 
 const (
 	copyTimeout = time.Second
+	// stallThreshold is the duration after which a write in progress counts as stalled.
+	stallThreshold = time.Second
 	// writeTimeout leaves a caller time to repeat its call at another node.
 	writeTimeout         = 10 * time.Second
 	maxPendingCopyCount  = 256
@@ -34,6 +37,8 @@ type NodeWriter struct {
 	IsRequired bool
 	// pendingCopies has an element for each write that [NodeWriter.WriteCopy] has in progress, and pendingWrites for each other one.
 	pendingCopies, pendingWrites chan struct{}
+	// stalledWriteCount includes the writes of the [KeyLog].
+	stalledWriteCount *atomic.Int64
 }
 
 // MarkFirstStart records that the node of dataDirectory has answered no call of its new or restored ledger.
@@ -46,6 +51,7 @@ func OpenNodeWriter(configuration *config.Config) (NodeWriter, error) {
 	dataDirectory := configuration.Server.DataDirectory
 	writer := NodeWriter{directory: configuration.GetReceiptDirectory(), party: FormatNodeParty(configuration.Ledger.NodeID)}
 	writer.pendingCopies, writer.pendingWrites = make(chan struct{}, maxPendingCopyCount), make(chan struct{}, maxPendingWriteCount)
+	writer.stalledWriteCount = new(atomic.Int64)
 	location := Location{
 		Path:              filepath.Join(writer.directory, writer.party),
 		MarkerDirectories: []string{dataDirectory, configuration.GetReceiptMarkerDirectory()},
@@ -73,7 +79,21 @@ func (writer NodeWriter) WriteReceipt(receipt Receipt) error {
 	}
 }
 
+// HasStalledWrite reports whether a write has been in progress for over stallThreshold. It does not access the storage.
+func (writer NodeWriter) HasStalledWrite() bool { return writer.stalledWriteCount.Load() > 0 }
+
+// trackWrite counts a write as stalled from stallThreshold after this call until the call of finishWrite.
+func (writer NodeWriter) trackWrite() (finishWrite func()) {
+	timer := time.AfterFunc(stallThreshold, func() { writer.stalledWriteCount.Add(1) })
+	return func() {
+		if !timer.Stop() {
+			writer.stalledWriteCount.Add(-1)
+		}
+	}
+}
+
 func (writer NodeWriter) writeFile(receipt Receipt) error {
+	defer writer.trackWrite()()
 	return cmp.Or(writer.checkDirectory(), WriteReceipt(receipt.MakePath(writer.directory, writer.party), receipt), writer.checkDirectory())
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -12,7 +13,7 @@ import (
 
 func TestWriteCopyReturnsWhileTheStorageHangs(t *testing.T) {
 	t.Parallel()
-	writer := NodeWriter{directory: t.TempDir(), pendingCopies: make(chan struct{}, 1)}
+	writer := NodeWriter{directory: t.TempDir(), pendingCopies: make(chan struct{}, 1), stalledWriteCount: new(atomic.Int64)}
 	// A read of a FIFO blocks until it has a writer.
 	path := filepath.Join(writer.directory, creationFileName)
 	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
@@ -25,7 +26,7 @@ func TestWriteCopyReturnsWhileTheStorageHangs(t *testing.T) {
 
 func TestWriteReceiptReturnsWhileTheStorageHangs(t *testing.T) {
 	t.Parallel()
-	writer := NodeWriter{directory: t.TempDir(), pendingWrites: make(chan struct{}, 1)}
+	writer := NodeWriter{directory: t.TempDir(), pendingWrites: make(chan struct{}, 1), stalledWriteCount: new(atomic.Int64)}
 	path := filepath.Join(writer.directory, creationFileName)
 	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
 	concurrentErr := make(chan error)

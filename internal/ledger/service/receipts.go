@@ -22,6 +22,19 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
+// OpenReceiptWriter logs a failure to open receipt_directory, after which the writer is still usable.
+func OpenReceiptWriter(configuration *config.Config, logger *slog.Logger) receipt.NodeWriter {
+	writer, err := receipt.OpenNodeWriter(configuration)
+	if err != nil {
+		logReceiptFailure(logger, err)
+	}
+	return writer
+}
+
+func logReceiptFailure(logger *slog.Logger, err error) {
+	logger.Warn("a restore could undo calls of the API: set receipt_directory to a writable directory", "error", err)
+}
+
 // NewReceiptInterceptor writes the receipts of callers who keep none, which are those of the API and of earlier releases,
 // before they get an answer. It also writes those of stops and changes of nodes, whose callers a restore cannot list, and
 // those of manifests, whose callers cannot tell whether a failed call has published one. It copies that of every successful
@@ -32,15 +45,9 @@ import (
 //
 // It also returns the key log of the same directory, which the caller must run.
 func NewReceiptInterceptor(
-	configuration *config.Config, policies *policycache.Cache, placements *placementcache.Cache, logger *slog.Logger,
+	configuration *config.Config, writer receipt.NodeWriter, policies *policycache.Cache, placements *placementcache.Cache,
+	logger *slog.Logger,
 ) (connect.UnaryInterceptorFunc, *receipt.KeyLog) {
-	reportFailure := func(err error) {
-		logger.Warn("a restore could undo calls of the API: set receipt_directory to a writable directory", "error", err)
-	}
-	writer, err := receipt.OpenNodeWriter(configuration)
-	if err != nil {
-		reportFailure(err)
-	}
 	deploymentID := configuration.Identity.GetManifest().DeploymentID.String()
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
@@ -79,7 +86,7 @@ func NewReceiptInterceptor(
 				writeReceipt = writer.WriteCopy
 			}
 			if writeErr := writeReceipt(content); writeErr != nil {
-				reportFailure(writeErr)
+				logReceiptFailure(logger, writeErr)
 				if writer.IsRequired && err == nil && !keepsOwnReceipt {
 					return nil, apierror.New(apierror.Unavailable,
 						"the ledger applied the call, but node %d did not store its receipt: repeat the call", configuration.Ledger.NodeID)

@@ -6,7 +6,10 @@ Found by a model tester. A rehearsed restore shared an absolute `receipt_directo
 
 **Fix.** A patient with two slots of the gap gets a new one, and the highest charge of any slot whose patient is unknown.
 
-**What remains.** A restore applies the rehearsal's other calls, such as withdrawals. The ledger's identity in each receipt could exclude them. That is untried: a
-caller may not know it before the response, and omitting a true receipt would undo a withdrawal.
+**What remains.** A restore applies the rehearsal's other calls, such as withdrawals.
+
+**Failed attempt.** Callers and nodes wrote their ledger's restore ID into each receipt, and a restore ignored those of a later ledger than its source. That excluded
+the rehearsal's withdrawal, but undid a true one in `TestRestoreKeepsAWithdrawalAtALedgerThatTheRepositoryLacks`. After a real restore, a second one from an earlier copy of
+the repository has the same evidence as after a rehearsal. Only the operator can tell them apart, so the attempt was reverted.
 
 **Tests.** `TestRestoreKeepsChargesOfAPatientWhomARehearsalEnrolled`. `TestRestoreIgnoresARehearsalsWithdrawal` is expected to fail.

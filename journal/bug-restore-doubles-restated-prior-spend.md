@@ -12,7 +12,12 @@ answered one with the same value, such as the node's.
 
 **What remains.** The worse order still applies to a value for which no call got a response, and to a value between two merges of one person in the gap. The count then does not
 say which tokens the value covered. Only the clocks of the merges' receipts order them, and a wrong order would hide another token's value.
-The `token_count` of each finished merge, added to its receipt, could order them. That is untried, and would not cover an unanswered call. The present order only overstates spend.
+The present order only overstates spend.
+
+**Failed attempt.** A merge's receipt got the response's `token_count`. A value for n tokens then covered those that receipts with a count of at most n connect, if they
+were the restored person's first n. That corrected the expected failure, but restored 30 of a true 60 in `TestRehearsalsMergeHidesNoPriorSpend`, where a rehearsal's receipt
+has the same count as a merge that only the access log has. A count identifies tokens only within one ledger, so the attempt was reverted. The enrollment's response would have to
+name the tokens. That changes the API, is untried, and would not cover an unanswered call.
 
 **Cost.** An enrollment with such a value has one more byte of response for each token.
 

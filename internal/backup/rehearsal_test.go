@@ -68,3 +68,46 @@ func TestRestoreIgnoresARehearsalsWithdrawal(t *testing.T) {
 	}
 	t.Skip("expected failure: the restore applies the rehearsal's withdrawal")
 }
+
+// The rehearsal and production each had a person of two tokens, so a receipt's count does not identify the tokens.
+func TestRehearsalsMergeHidesNoPriorSpend(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 3)
+	mergeTokens := func(kept, duplicate int) (committedUnits uint64) {
+		return testutil.Must(cluster.operator.MergePatients(t.Context(), newMergeRequest(tokens[kept], tokens[duplicate]))).Budget.CommittedUnits
+	}
+	cluster.enrollTokens("standard", tokens, 0, 30, 0)
+	cluster.createBackup()
+	cluster.rehearseRestore(func() { mergeTokens(0, 1) })
+	// Only the access log has this merge.
+	testutil.Must(cluster.operator.LedgerServiceClient.MergePatients(t.Context(), newMergeRequest(tokens[0], tokens[2])))
+	cluster.enrollTokens("standard", tokens[:1], 30)
+	lostUnits, flags := mergeTokens(0, 1), cluster.exportLogs()
+	cluster.destroyLedger()
+	cluster.restoreNodes(testutil.Must(cluster.prepareRestore(flags...)).RestoreID, cluster.LedgerNodes...)
+	if units := mergeTokens(0, 1); lostUnits != 60 || units != lostUnits {
+		t.Errorf("committed_units was %d and is %d, expected 60", lostUnits, units)
+	}
+}
+
+// A real restore from a copy of the repository leaves the same evidence as a rehearsal, if that copy is then lost.
+func TestRestoreKeepsAWithdrawalAtALedgerThatTheRepositoryLacks(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	cluster.createBackup()
+	copyDirectory := t.TempDir()
+	testutil.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-Rp", cluster.workDirectory+"/.", copyDirectory).Run())
+	restoreLedger := func() {
+		cluster.destroyLedger()
+		cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
+	}
+	restoreLedger()
+	cluster.enrollTokens("standard", tokens)
+	cluster.withdrawConsent(tokens[0])
+	cluster.workDirectory = copyDirectory
+	restoreLedger()
+	if !cluster.getBudget(tokens[0]).ConsentWithdrawn {
+		t.Error("the patient is not withdrawn")
+	}
+}

@@ -16,6 +16,7 @@ Three model testers found errors in earlier versions, which inferred constants f
 **Cost.** Up to three more synthetic calls at the start. Once Python code has read a row's value, as with `item()`, a number or a new `torch.tensor` may be a count,
 so its use splits the loss. A fourth tester found that assuming this of every literal split a weight penalty, and that a loss written for one row zeroed the patient. The latter now gives the mean.
 A fifth found that a sort order was concatenated to all zeros, so integers that are the row indexes in both synthetic calls are not joined. Indexes of only some rows, or beside other integers, are not detected.
+A sixth found that a single-row model's sampled weight penalty was concatenated, and so counted once for each row. A constant that requires a gradient now splits the loss even if its values differ.
 
 **Open.** That mean is wrong for a loss that sums, weighs or compares the rows of such a tensor, or reads what `forward` stored. Joining them needs a padding value and a
 mask, which only the caller knows. No item may be read before joining, so it cannot be refused: the same arguments give the exact step if the rows' shapes are equal,

@@ -380,3 +380,22 @@ def test_row_indexes_beside_other_integers_are_not_concatenated():
         return logits, functional.pad(torch.arange(len(logits))[:, None], (0, 1), value=7)
 
     check_gradient(build_outputs, lambda x, y: functional.cross_entropy(x[0], y[x[1][:, 0]]))
+
+
+def test_sampled_penalty_of_a_single_row_model_counts_once():
+    def build_outputs(model, logits, _):
+        # The value differs in each call, and the gradient does not.
+        return logits.view(1, 2), torch.rand(1) + next(model.parameters()).square().sum()
+
+    def compute_loss(outputs, labels):
+        return functional.cross_entropy(outputs[0], labels) + outputs[1].sum()
+
+    model, (items, padded) = VisitModel(build_outputs), create_datasets()
+    options = {"clip_norm": 1e3, "example_item": padded[0], "row_counts": [1]}
+    actual = LocalTrainer(model, items, OWNERS, compute_loss, **options).run_round()
+    losses = []
+    for owner in torch.as_tensor(OWNERS).unique():
+        rows = [item for item, row_owner in zip(items, OWNERS, strict=True) if row_owner == owner]
+        row_losses = [compute_loss(model(inputs[None]), torch.as_tensor(label)[None]) for inputs, label in rows]
+        losses.append(torch.stack(row_losses).mean())
+    assert actual == pytest.approx(sum_clipped_gradients(model, losses, 1e3), abs=1e-4)

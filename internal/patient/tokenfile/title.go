@@ -15,6 +15,8 @@ const maxNameRowCount = 4
 var (
 	// studyNamePattern matches a "DP" that describes the study and not a quantity.
 	studyNamePattern = regexp.MustCompile(`(?i)\bDP[ _-](training[ _-])?(study|trial|cohort|export|patient|token)`)
+	// qualifierPattern matches a normalized name, such as a year or an order, that only qualifies the text above it.
+	qualifierPattern = regexp.MustCompile(`^\PL*((order|alpha)\PL*\d\PL*)?$`)
 	// nonzeroNumberPattern finds a number, range or fraction within a cell's text, but not within a date, a time or an
 	// identifier. It also matches infinity and a spreadsheet's error value.
 	nonzeroNumberPattern = regexp.MustCompile(
@@ -24,8 +26,8 @@ var (
 // titledColumn is an unread column for which the text above the header suggests spend.
 type titledColumn struct {
 	index int
-	// hasOwnName is set if that text may be the column's cell in a row of several, and the file has no prior_spend.
-	// Any value is then refused.
+	// hasOwnName is set if that text may be the column's cell in a row of several, or is above a qualifier, and the file
+	// has no prior_spend. Any value is then refused.
 	hasOwnName bool
 }
 
@@ -53,7 +55,8 @@ func (header *header) findTitledSpendColumns(titleLines []string, options Option
 			}
 			name := studyNamePattern.ReplaceAllString(part, "privacy")
 			nameParts[index] = append(nameParts[index], name)
-			if header.priorSpendIndex < 0 && len(fields) > 1 && (!isSingleCell || index == 0) {
+			isOwnCell := len(fields) > 1 && (!isSingleCell || index == 0) || qualifierPattern.MatchString(header.names[index])
+			if header.priorSpendIndex < 0 && isOwnCell {
 				ownParts[index] = append(ownParts[index], name)
 			}
 		}

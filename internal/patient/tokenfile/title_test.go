@@ -91,3 +91,23 @@ func TestScanDropsNoSpendBelowAnyHeader(t *testing.T) {
 		}
 	})
 }
+
+func TestSpendInWordsBelowAYearOrAnOrderIsRefused(t *testing.T) {
+	for _, value := range []string{"exhausted", "eps:0.5"} {
+		checkRefusal(t, "Prior spend,,\n2024,2025,token\n0,"+value+",$A\n", "2025", "above the header")
+		checkRefusal(t, "Prior spend\n(order 4),Token\n"+value+",$A\n", "Prior spend", "above the header")
+	}
+}
+
+// A padded title cannot be distinguished from the upper cell of the first column.
+func TestPaddedTitleThatSuggestsSpendRefusesTextInTheFirstColumn(t *testing.T) {
+	checkRefusal(t, "Prior spend export,\nsite,token,date\nH1,$A,2025-03-01 10:15\n", "site", "above the header")
+}
+
+// This test shows an open bug, and is expected to fail: the file has the form of a title above a column of text.
+func TestSpendInWordsBelowATitleIsRefused(t *testing.T) {
+	if _, err := readRows(expandTokens("Prior spend\ntoken,status\n$A,exhausted\n"), hexOptions); err != nil {
+		t.Fatalf("%v: if the bug is fixed, make this the expected result and delete the known issue", err)
+	}
+	t.Skip("expected failure: the row is imported without spend")
+}

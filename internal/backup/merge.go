@@ -126,7 +126,7 @@ func isMergeRefuted(unanswered receipt.Receipt, laterReceipts []receipt.Receipt)
 	return false
 }
 
-// shouldSwapTokens chooses the direction of a merge that no ledger has checked. A duplicate's policy may have no capacity
+// shouldSwapTokens chooses the direction of an unsent or logged merge. A duplicate's policy may have no capacity
 // at the kept token's order, and spend at a lower order has no bound at a higher one.
 func (state *preparation) shouldSwapTokens(keptDigest, duplicateDigest patient.Digest) bool {
 	kept, duplicate := state.findTokenPolicy(keptDigest), state.findTokenPolicy(duplicateDigest)
@@ -171,11 +171,16 @@ func (state *preparation) joinPersons(restored *catalog.Catalog) error {
 				}
 			}
 		}
-		// The log does not show which token was kept. Spend at a higher order bounds that at a lower one.
+		// The log does not show which token was kept.
 		slices.SortStableFunc(persons, func(first, second *statev1.PersonRecord) int {
-			return cmp.Or(
-				cmp.Compare(state.findOrder(patient.Digest(first.TokenDigests[0])), state.findOrder(patient.Digest(second.TokenDigests[0]))),
-				cmp.Compare(len(second.TokenDigests), len(first.TokenDigests)))
+			switch firstDigest, secondDigest := patient.Digest(first.TokenDigests[0]), patient.Digest(second.TokenDigests[0]); {
+			case state.shouldSwapTokens(firstDigest, secondDigest):
+				return 1
+			case state.shouldSwapTokens(secondDigest, firstDigest):
+				return -1
+			default:
+				return cmp.Compare(len(second.TokenDigests), len(first.TokenDigests))
+			}
 		})
 		for _, person := range persons {
 			restored.JoinPersons(&statev1.RecordMerge{KeptDigest: persons[0].TokenDigests[0], DuplicateDigest: person.TokenDigests[0]})
@@ -204,6 +209,7 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 	}
 	declarations, err := state.inspectMergedTokens(ctx, tokensByDigest)
 	state.markRecentMerges(tokensByDigest)
+	state.markLoggedMerges(tokensByDigest)
 	for _, shard := range state.shards {
 		shard.declarations = slices.DeleteFunc(shard.declarations, func(declared budget.Declaration) bool {
 			token := tokensByDigest[declared.Digest]
@@ -254,6 +260,25 @@ func (state *preparation) markRecentMerges(tokensByDigest map[patient.Digest]*me
 		isUnbounded, followsBackup := stored.Details.IsOverlapUnbounded, stored.Time.After(state.getBackupTime())
 		if isUnbounded && followsBackup || !isSearched && (isUnbounded || followsBackup) {
 			first.kept.mayBeCorrected = true
+		}
+	}
+}
+
+// markLoggedMerges sets hasRecentMerge for all tokens of a person whose recent merges only the access log has. A merge
+// logs the person's earlier duplicates too, so a receipt is more exact. It follows markRecentMerges.
+func (state *preparation) markLoggedMerges(tokensByDigest map[patient.Digest]*mergedToken) {
+	for _, logged := range state.access.merges {
+		for _, index := range logged.indexes {
+			digest, found := state.findDigest(index)
+			if !found || tokensByDigest[digest] == nil {
+				continue
+			}
+			tokens := tokensByDigest[digest].kept.listPersonTokens()
+			if !slices.ContainsFunc(tokens, func(token *mergedToken) bool { return token.hasRecentMerge }) {
+				for _, token := range tokens {
+					token.hasRecentMerge = true
+				}
+			}
 		}
 	}
 }

@@ -81,7 +81,7 @@ func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 			{Digest: duplicate, Hospital: "south", Units: 19, Order: 8, DuplicateCount: 1, IsShared: true},
 		}, 30 + 19},
 	} {
-		state := &preparation{backup: backup, shards: []*shardEvidence{{declarations: testCase.declarations}}}
+		state := &preparation{backup: backup, access: &accessLog{}, shards: []*shardEvidence{{declarations: testCase.declarations}}}
 		state.shards[0].addInterruptedDeclaration(interrupted)
 		state.shards[0].addInterruptedDeclaration(interruptedShared)
 		restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
@@ -115,7 +115,7 @@ func TestRestoreReopensAMergeThatTheGapCorrected(t *testing.T) {
 	policy, kept, duplicate := &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, patient.Digest{1}, patient.Digest{2}
 	backup := writeSecondVersionMerge(t, policy, kept, duplicate)
 	for isOverlapUnbounded, expectedUnfinishedCount := range map[bool]int{false: 0, true: 1} {
-		state := &preparation{backup: backup, shards: []*shardEvidence{{}}, mergeReceipts: []receipt.Receipt{{
+		state := &preparation{backup: backup, access: &accessLog{}, shards: []*shardEvidence{{}}, mergeReceipts: []receipt.Receipt{{
 			Time: (&preparation{backup: backup}).getBackupTime().Add(-time.Minute), IsMerge: true, Digests: slices.Concat(kept[:], duplicate[:]),
 			Details: receipt.Details{IsOverlapUnbounded: isOverlapUnbounded},
 		}}}
@@ -187,4 +187,38 @@ func TestGapChargesARecentDuplicateOfAPersonWithALaterMerge(t *testing.T) {
 			t.Errorf("with hasRecentMerge %v, isCharged is %v", hasRecentMerge, isCharged)
 		}
 	}
+}
+
+// isLoggedDuplicateCharged has a backup with a merge that only the access log shows to be recent, and a third token's later merge.
+func isLoggedDuplicateCharged(t *testing.T, hasLaterReceipt bool) bool {
+	kept, duplicate, third := patient.Digest{1}, patient.Digest{2}, patient.Digest{3}
+	backup := writeSecondVersionMerge(t, &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, kept, duplicate)
+	shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+	state := &preparation{
+		backup: backup, shards: []*shardEvidence{{backup: shard.GetDirectory()}},
+		access: &accessLog{merges: []loggedMerge{{indexes: []patient.Index{0, 1}}}},
+	}
+	if hasLaterReceipt {
+		state.mergeReceipts = []receipt.Receipt{{Time: time.Now(), IsMerge: true, Digests: slices.Concat(kept[:], third[:])}}
+	}
+	restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
+	for _, digest := range []patient.Digest{duplicate, third} {
+		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: digest[:]})
+	}
+	testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
+	return state.shards[0].findChargedDuplicates()[duplicate]
+}
+
+func TestGapChargesADuplicateWhoseMergesOnlyTheAccessLogHas(t *testing.T) {
+	if !isLoggedDuplicateCharged(t, false) {
+		t.Error("the duplicate is not charged")
+	}
+}
+
+// This test shows an open bug, and is expected to fail: an access record does not identify its merge.
+func TestGapChargesADuplicateIfOnlyALaterMergeHasAReceipt(t *testing.T) {
+	if isLoggedDuplicateCharged(t, true) {
+		t.Fatal("the duplicate is charged: the bug is fixed, so make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the duplicate is not charged, so the repeated merge finds too little overlap")
 }

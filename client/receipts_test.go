@@ -4,10 +4,12 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -33,5 +35,16 @@ func TestReceiptRemainsUnlessTheCallIsRejected(t *testing.T) {
 		if _, err := os.Stat(pending.path); (err == nil) != testCase.hasReceipt || (callErr == nil) != (testCase.callErr == nil) {
 			t.Errorf("after %v, the call returns %v, and reading its receipt %v", testCase.callErr, callErr, err)
 		}
+	}
+}
+
+func TestReceiptRecordsThatAMergeWasNotSent(t *testing.T) {
+	token := Token{1}
+	request := &pomonav1.MergePatientsRequest{KeptToken: token[:], DuplicateToken: token[:]}
+	pending := &pendingReceipt{content: receipt.NewMerge(request), path: filepath.Join(t.TempDir(), "party", "receipt.json")}
+	pending.storeContent()
+	callErr := pending.finishMerge(request, ledgerclient.UnsentError{})
+	if stored := string(testutil.Must(os.ReadFile(pending.path))); callErr == nil || !strings.Contains(stored, `"unsent":true`) {
+		t.Errorf("the receipt is %s, expected unsent and an error", stored)
 	}
 }

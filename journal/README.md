@@ -54,6 +54,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Moving replicas between nodes](replica-placement.md)
 - [Writing each byte once](storage-engine.md)
 - [What grew during the soak](soak-growth.md)
+- [What grows in memory under the consortium's load](memory-growth.md)
 - [One loop for all of a node's groups](node-loop.md)
 - [Comparing replicas](replica-comparison.md)
 - [Cluster versions](cluster-versions.md)

@@ -16,7 +16,9 @@ Three model testers found errors in earlier versions, which inferred constants f
 **Cost.** Up to three more synthetic calls at the start. Once Python code has read a row's value, as with `item()`, a number or a new `torch.tensor` may be a count,
 so its use splits the loss. A fourth tester found that assuming this of every literal split a weight penalty, and that a loss written for one row zeroed the patient. The latter now gives the mean.
 A fifth found that a sort order was concatenated to all zeros, so integers that are the row indexes in both synthetic calls are not joined. Indexes of only some rows, or beside other integers, are not detected.
-A sixth found that a single-row model's sampled weight penalty was concatenated, and so counted once for each row. A constant that requires a gradient now splits the loss even if its values differ.
+A sixth found that a single-row model's sampled weight penalty was concatenated, and so counted once for each row. That remains open. Splitting the loss for every
+constant that requires a gradient fixed it, but was reverted: a seventh tester showed that it also split outputs that depend on the row through a Python number, such as a
+length, and so lost class weights. Limiting it to random tensors is untried, and would split a row's own noise or dropout.
 
 **Open.** That mean is wrong for a loss that sums, weighs or compares the rows of such a tensor, or reads what `forward` stored. Joining them needs a padding value and a
 mask, which only the caller knows. No item may be read before joining, so it cannot be refused: the same arguments give the exact step if the rows' shapes are equal,
@@ -24,4 +26,4 @@ or if the loss is a mean over rows.
 
 Python offers no way to detect `is` or `type()` on a placeholder. A loss that broadcasts over rows by mistake cannot be told from one that compares all pairs.
 
-**Tests.** `test_concatenation.py`, in which six are expected to fail. A seeded test compares 42 kinds of outputs, used and unused, with padded rows.
+**Tests.** `test_concatenation.py`, in which seven are expected to fail. A seeded test compares 42 kinds of outputs, used and unused, with padded rows.

@@ -382,6 +382,7 @@ def test_row_indexes_beside_other_integers_are_not_concatenated():
     check_gradient(build_outputs, lambda x, y: functional.cross_entropy(x[0], y[x[1][:, 0]]))
 
 
+@pytest.mark.xfail(reason="one call does not show the row dimension", raises=AssertionError, strict=True)
 def test_sampled_penalty_of_a_single_row_model_counts_once():
     def build_outputs(model, logits, _):
         # The value differs in each call, and the gradient does not.
@@ -399,3 +400,12 @@ def test_sampled_penalty_of_a_single_row_model_counts_once():
         row_losses = [compute_loss(model(inputs[None]), torch.as_tensor(label)[None]) for inputs, label in rows]
         losses.append(torch.stack(row_losses).mean())
     assert actual == pytest.approx(sum_clipped_gradients(model, losses, 1e3), abs=1e-4)
+
+
+def test_parameter_scaled_by_a_rows_length_is_concatenated():
+    model = VisitModel(lambda model, x, inputs: (x.view(1, 2), model.bias[None] * inputs.shape[1]))
+    items, padded = create_datasets()
+    options = {"clip_norm": 1e3, "example_item": padded[0], "row_counts": [1]}
+    actual = LocalTrainer(model, items, OWNERS, lambda x, _: (x[0] + x[1]).sum(), **options).run_round()
+    loss = sum(sum(model(inputs[None])).sum() for inputs, _ in items)
+    assert actual == pytest.approx(sum_clipped_gradients(model, [loss], 1e3), abs=1e-4)

@@ -109,7 +109,7 @@ def _join_leaves(leaves: Sequence[Any], recorded: Sequence[_RecordedNode]) -> An
     elif all(leaf is first for leaf in leaves) and (not torch.is_tensor(first) or _are_equal(values)):
         return first
     elif all(map(torch.is_tensor, (*leaves, *values))) and all(leaf.shape == first.shape for leaf in leaves):
-        if len(recorded) == 1 and recorded[0].derives_from_constants and (first.requires_grad or _are_equal(leaves)):
+        if len(recorded) == 1 and recorded[0].derives_from_constants and _are_equal(leaves):
             return create_placeholder(leaves)  # One call does not show whether a constant has a row dimension.
         if (dimension := _find_row_dimension(first.shape, recorded)) is not None:
             is_squeezed = values and first.ndim < values[-1].ndim

@@ -6,4 +6,6 @@ Found by a model tester. The restored ledger refused the original command, and l
 
 **Fix.** It uses the rule for an unsent merge, which prefers the direction in which both policies have capacity.
 
+**Cost.** A person who is exhausted in both directions may be restored in the opposite one, and the ledger then accepts only that repetition.
+
 **Test.** `TestRestoreKeepsTheOrderOfALoggedMergeThatHasCapacity`.

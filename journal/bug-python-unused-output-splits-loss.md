@@ -15,7 +15,7 @@ Three model testers found errors in earlier versions, which inferred constants f
 
 **Cost.** Up to three more synthetic calls at the start. Once Python code has read a row's value, as with `item()`, a number or a new `torch.tensor` may be a count,
 so its use splits the loss. A fourth tester found that assuming this of every literal split a weight penalty, and that a loss written for one row zeroed the patient. The latter now gives the mean.
-A fifth found that a sort order was concatenated to all zeros, so integers that are the row indexes in both synthetic calls are not joined. Indexes of only some rows, or beside other integers, are not detected.
+A fifth found that a sort order was concatenated to all zeros, so numbers that are the row indexes in both synthetic calls are not joined, also as floats or as a list of scalar tensors. Indexes of only some rows, or beside other integers, are not detected.
 A sixth found that a single-row model's sampled weight penalty was concatenated, and so counted once for each row. That remains open. Splitting the loss for every
 constant that requires a gradient fixed it, but was reverted: a seventh tester showed that it also split outputs that depend on the row through a Python number, such as a
 length, and so lost class weights. Limiting it to random tensors is untried, and would split a row's own noise or dropout.

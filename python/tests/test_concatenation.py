@@ -346,13 +346,13 @@ def test_loss_of_a_single_row_model_does_not_broadcast_over_rows():
     assert actual == pytest.approx(expected, abs=1e-4)
 
 
-@pytest.mark.parametrize("convert_indexes", [torch.clone, torch.Tensor.tolist])
+@pytest.mark.parametrize("convert_indexes", [torch.clone, torch.Tensor.tolist, torch.Tensor.float, list])
 def test_row_indexes_are_not_concatenated(convert_indexes):
     def sort_rows(_, logits, __):
         order = logits[:, 0].argsort()
         return logits[order], convert_indexes(order)
 
-    check_gradient(sort_rows, lambda x, y: functional.cross_entropy(x[0], y[x[1]]))
+    check_gradient(sort_rows, lambda x, y: functional.cross_entropy(x[0], y[torch.as_tensor(x[1]).long()]))
 
 
 @pytest.mark.xfail(reason="a later literal may derive from the rows", raises=AssertionError, strict=True)

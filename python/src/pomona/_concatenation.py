@@ -23,7 +23,7 @@ class _RecordedNode:
         children, self.structure = _split_node(node)
         self.children = {key: _RecordedNode(child, row_count, tracker) for key, child in children.items()}
         self.row_count = row_count
-        self.may_be_row_indexes = row_count > 1 and _collect_integers(node) == set(range(row_count))
+        self.may_be_row_indexes = row_count > 1 and _collect_numbers(node) == set(range(row_count))
         self.value: Any = node if isinstance(node, int | float | str) else None
         # A row-major tensor is a reshaped view of one whose dimension 0 is the row, and has that tensor's order.
         self.is_row_major = False
@@ -54,11 +54,14 @@ class RowJoiner:
         return _join_nodes(pairs, list(self.calls.values()))
 
 
-def _collect_integers(node: Any) -> set[int]:
-    """Return the distinct values of a tensor or a sequence of integers, and otherwise none."""
-    if isinstance(node, torch.Tensor) and has_plain_storage(node) and node.dtype in (torch.int32, torch.int64):
-        return set(node.flatten().tolist())
-    return set(node) if isinstance(node, list | tuple) and all(type(item) is int for item in node) else set()
+def _collect_numbers(node: Any) -> set[float]:
+    """Return the distinct numbers in a tensor, an integer or a sequence of scalars, and otherwise none."""
+    if isinstance(node, torch.Tensor) and has_plain_storage(node) and node.dtype != torch.bool:
+        # Reading a large floating-point output would be slow, and indexes have at most one dimension.
+        return set() if node.is_floating_point() and node.ndim > 1 else set(node.flatten().tolist())
+    if isinstance(node, list | tuple) and all(type(item) is int or getattr(item, "ndim", 1) == 0 for item in node):
+        return set().union(*map(_collect_numbers, node))
+    return {node} if type(node) is int else set()
 
 
 def _split_node(node: Any) -> tuple[dict[Any, Any], TreeSpec]:
@@ -71,7 +74,7 @@ def _split_node(node: Any) -> tuple[dict[Any, Any], TreeSpec]:
 
 def _join_nodes(nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
     # An index of a row is 0 in each row's own call, and would select the first of the joined rows.
-    if sum(node.may_be_row_indexes for node in recorded) == 2 and all(_collect_integers(node) == {0} for node in nodes):
+    if sum(node.may_be_row_indexes for node in recorded) == 2 and all(_collect_numbers(node) == {0} for node in nodes):
         return create_placeholder(nodes)
     rows, structures = zip(*map(_split_node, nodes), strict=True)
     if all(structure.is_leaf() for structure in structures):

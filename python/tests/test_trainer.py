@@ -600,3 +600,27 @@ def test_attention_whose_keys_all_have_a_finite_mask_matches_plain_loop(backend)
     with sdpa_kernel(backend):
         expected = sum_clipped_gradients(model, compute_losses(model, dataset, range(6), nn.MSELoss()), 100)
     assert compute_relative_error(actual, expected) < 1e-5
+
+
+def view_attention_heads(layer, rows):
+    heads = layer(rows).view(-1, 5, 2, 2).transpose(1, 2)
+    return functional.scaled_dot_product_attention(heads, heads, heads).transpose(1, 2).view(-1, 5, 4)
+
+
+def compute_bfloat16_attention(layer, rows):
+    mask = torch.ones(5, 5, dtype=torch.bool).tril()
+    return functional.scaled_dot_product_attention(*[layer(rows).bfloat16()] * 3, mask).float()
+
+
+def differentiate_checkpointed_attention(layer, rows):
+    heads = rows[:, None].clone().requires_grad_()
+    outputs = checkpoint(functional.scaled_dot_product_attention, heads, heads, heads, use_reentrant=False)
+    return layer(torch.autograd.grad(outputs.sum(), heads)[0][:, 0])
+
+
+@pytest.mark.parametrize(
+    "compute_outputs", [view_attention_heads, compute_bfloat16_attention, differentiate_checkpointed_attention]
+)
+def test_model_that_needs_the_fused_attention_result_matches_plain_loop(compute_outputs):
+    model = Composite(compute_outputs, nn.Linear(4, 4))
+    check_against_loop(model, TensorDataset(*torch.randn(2, 6, 5, 4)), np.arange(6) % 3, nn.MSELoss())

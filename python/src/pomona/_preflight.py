@@ -151,9 +151,11 @@ class _StorageRecorder(TorchFunctionMode):
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         keywords = restore_keywords(function, keywords)
-        result = call_decomposed(self, function, types, arguments, keywords) if is_fused(function) else NotImplemented
-        if result is NotImplemented:
-            result = function(*arguments, **keywords)
+        if is_fused(function):
+            # The decomposition only records storages: its strides, dtypes and autograd graph can differ.
+            with torch.no_grad(), suppress(RuntimeError):
+                call_decomposed(self, function, types, arguments, keywords)
+        result = function(*arguments, **keywords)
         for leaf in tree_leaves(result):
             if isinstance(leaf, torch.Tensor):
                 with suppress(NotImplementedError):  # A sparse or a transformed tensor has no storage.

@@ -22,4 +22,7 @@ Otherwise the third rule applies. Dependence on the row's outputs is not enough,
 is out of range would disable the device. A loss that counts the row in another way meets neither equation: a model tester released 0.47 for 1.13 with label smoothing in the loss's own formula.
 Its term for the unlabeled row cannot be told from a deliberate penalty on all outputs.
 
+**Failed attempt.** Removing every negative index if the loss counts -1 fixed the test's case with -2. But a loss that indexes with the labels, masks only -2 and
+weighs rows by position, which is right today, then gave 3.23 instead of 4.29. A synthetic row for -2 itself is untried, and would leave -3 open.
+
 **Tests.** `test_masked_marker_is_not_taken_for_a_class` and `test_marker_that_the_loss_counts_is_left_out`, whose cases with -2, with a sum of terms and with a regression are expected to fail.

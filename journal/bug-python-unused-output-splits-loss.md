@@ -18,7 +18,8 @@ so its use splits the loss. A fourth tester found that assuming this of every li
 A fifth found that a sort order was concatenated to all zeros, so numbers that are the row indexes in both synthetic calls are not joined, also as floats or as a list of scalar tensors. Indexes of only some rows, or beside other integers, are not detected.
 A sixth found that a single-row model's sampled weight penalty was concatenated, and so counted once for each row. That remains open. Splitting the loss for every
 constant that requires a gradient fixed it, but was reverted: a seventh tester showed that it also split outputs that depend on the row through a Python number, such as a
-length, and so lost class weights. Limiting it to random tensors is untried, and would split a row's own noise or dropout.
+length, and so lost class weights. Limiting it to random tensors also fixed it, but gave a wrong gradient for a summed output with a row's own noise, and was dropped.
+Treating any output that includes the row indexes as indexes fixed the case with other integers, but split a loss that uses each row's ranking of the classes, and was dropped too.
 
 **Open.** That mean is wrong for a loss that sums, weighs or compares the rows of such a tensor, or reads what `forward` stored. Joining them needs a padding value and a
 mask, which only the caller knows. No item may be read before joining, so it cannot be refused: the same arguments give the exact step if the rows' shapes are equal,

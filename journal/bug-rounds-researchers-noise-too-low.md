@@ -8,5 +8,6 @@ Found by a model that read the documents.
   tried: it told 3 clients from 4, which `TestTrainingResults/evaluator` refuses. A bound from the specification alone must allow for all but
   two clients at one hospital, and is about 40 times too high for 2,000 clients. The operator and auditors see the real value.
   Steps above the worst even roster would hide every even one, but still report how much of the roster one hospital has, and the API promises a
-  figure that does not depend on the roster.
+  figure that does not depend on the roster. Giving each hospital an equal share of the noise would make the real value nearly independent of the roster.
+  That changes the encoding and the accounting that released agents use, and is untried.
 - **Test:** `TestResearchersNoiseCoversAnUnevenRoster` is expected to fail.

@@ -712,3 +712,15 @@ def test_variance_that_python_computes_from_rows_is_refused(copy_tensor):
         LocalTrainer(
             model, dataset, range(4), lambda x, y: functional.gaussian_nll_loss(x[0], y, x[1]), task="regression"
         )
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_encoder_with_padding_is_evaluated_as_it_is_trained(vectorize):
+    encoder = nn.TransformerEncoder(nn.TransformerEncoderLayer(4, 2, 8, 0.0, batch_first=True), 1)
+    model = Composite(lambda layers, rows: layers(rows, src_key_padding_mask=rows[..., 0] == 0), encoder)
+    inputs = functional.pad(torch.linspace(1, 2, 72).view(6, 3, 4), (0, 0, 0, 2))
+    dataset = TensorDataset(inputs, inputs.clone())
+    expected = [loss.item() for loss in compute_losses(model, dataset, OWNERS, nn.MSELoss())]
+    rows = evaluate_rows(model, dataset, nn.MSELoss(), "regression", vectorize)
+    assert set(rows["patient"]) == set(OWNERS)
+    assert rows["loss"] == pytest.approx([expected[patient] for patient in rows["patient"]], rel=1e-5)

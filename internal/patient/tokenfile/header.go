@@ -2,6 +2,7 @@ package tokenfile
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,7 +32,9 @@ type header struct {
 	// fieldCount includes the unnamed cells at the end of the header line.
 	fieldCount int
 	// names are normalized. A file without a header line has the token column alone.
-	names      []string
+	names []string
+	// cells are the header's fields as the file spells them.
+	cells      []string
 	tokenIndex int
 	// priorSpendIndex is -1 without that column, and outside an enrollment.
 	priorSpendIndex int
@@ -148,7 +151,7 @@ func newHeader(fields []string, delimiter byte, options Options) (*header, error
 		return nil, err
 	}
 	found := &header{
-		delimiter: delimiter, fieldCount: len(fields), names: names,
+		delimiter: delimiter, fieldCount: len(fields), names: names, cells: fields,
 		tokenIndex: slices.Index(names, tokenName), priorSpendIndex: priorSpendIndex,
 	}
 	for index, name := range names {
@@ -181,7 +184,20 @@ func newHeader(fields []string, delimiter byte, options Options) (*header, error
 }
 
 func (header *header) describeColumn(index int) string {
-	return fmt.Sprintf("column %d (%.20q)", index+1, header.names[index])
+	return fmt.Sprintf("column %d (%.20q)", index+1, getColumnLabel(header.cells[index]))
+}
+
+// getColumnLabel returns the normalized name, or the symbols of a name such as "#" that has no letter or digit.
+func getColumnLabel(name string) string {
+	return cmp.Or(normalizeName(name), strings.TrimSpace(name))
+}
+
+// describeIgnoreRemedy accounts for the command line, which refuses a flag value that is blank or starts with "--".
+func (header *header) describeIgnoreRemedy(index int) string {
+	if label := getColumnLabel(header.cells[index]); label == "" || strings.HasPrefix(label, "--") {
+		return "or give the column a name and pass that to --ignore-column"
+	}
+	return ignoreColumnRemedy
 }
 
 // isRepeatedBy reports whether fields are the header itself, which recurs in concatenated exports.

@@ -84,9 +84,11 @@ func (header *header) checkOtherSpends(fields []string) error {
 		}
 	}
 	for _, column := range header.titledSpendColumns {
-		if field := getField(fields, column.index); column.hasOwnName && hasNonzeroValue(field) || nonzeroNumberPattern.MatchString(field) {
-			return fmt.Errorf("%s has a value, and the text above the header suggests privacy spend: name that column %s in the header; "+
-				"if it means something else, remove that text %s", header.describeColumn(column.index), PriorSpendColumn, ignoreColumnRemedy)
+		field := getField(fields, column.index)
+		if column.hasOwnName && hasNonzeroValue(field) || nonzeroNumberPattern.MatchString(field) || spendTextPattern.MatchString(field) {
+			return fmt.Errorf("%s has a value, and the text above the header suggests privacy spend: state the spend in one column whose header is %s; "+
+				"if it means something else, remove that text %s",
+				header.describeColumn(column.index), PriorSpendColumn, header.describeIgnoreRemedy(column.index))
 		}
 	}
 	return nil

@@ -21,6 +21,8 @@ var (
 	// identifier. It also matches infinity and a spreadsheet's error value.
 	nonzeroNumberPattern = regexp.MustCompile(
 		`(?i)(^|[^\w/:.,-])(([\d.,]+[-/])?[0.,]*[1-9][\d.,]*(e[+-]?\d+)?|inf|infinity|∞|#[\w/]+[!?])($|[^\w/:.,-])`)
+	// spendTextPattern finds a word that states spend within a cell's text.
+	spendTextPattern = regexp.MustCompile(`(?i)(^|\PL)(exhausted|depleted|(over)?spent|consumed|used up|eps|epsilon|rdp)($|\PL)`)
 )
 
 // titledColumn is an unread column for which the text above the header suggests spend.
@@ -62,7 +64,10 @@ func (header *header) findTitledSpendColumns(titleLines []string, options Option
 		}
 	}
 	for index, name := range header.names {
-		if index != header.tokenIndex && index != header.priorSpendIndex && !slices.Contains(ignored, name) &&
+		hasSameLabel := func(ignoredName string) bool {
+			return getColumnLabel(ignoredName) == getColumnLabel(header.cells[index])
+		}
+		if index != header.tokenIndex && index != header.priorSpendIndex && !slices.ContainsFunc(options.IgnoredColumns, hasSameLabel) &&
 			containsSpendName(append(nameParts[index], name)) {
 			columns = append(columns, titledColumn{index, containsSpendName(append(ownParts[index], name))})
 		}

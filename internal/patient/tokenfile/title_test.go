@@ -104,10 +104,38 @@ func TestPaddedTitleThatSuggestsSpendRefusesTextInTheFirstColumn(t *testing.T) {
 	checkRefusal(t, "Prior spend export,\nsite,token,date\nH1,$A,2025-03-01 10:15\n", "site", "above the header")
 }
 
-// This test shows an open bug, and is expected to fail: the file has the form of a title above a column of text.
 func TestSpendInWordsBelowATitleIsRefused(t *testing.T) {
-	if _, err := readRows(expandTokens("Prior spend\ntoken,status\n$A,exhausted\n"), hexOptions); err != nil {
+	for _, value := range []string{"exhausted", "BUDGET_EXHAUSTED", "Used up", "all spent", "eps:0.5"} {
+		checkRefusal(t, "Prior spend\ntoken,status\n$A,"+value+"\n", "status", "above the header")
+		checkRefusal(t, "Prior spend,,\nsite,status,token\n,"+value+",$A\n", "status", "above the header")
+	}
+	if _, err := readRows(expandTokens("Prior spend\ntoken,status\n$A,sepsis\n$B,unspent\n"), hexOptions); err != nil {
+		t.Errorf("words that only contain a spend word: %v", err)
+	}
+}
+
+// This test shows an open bug, and is expected to fail: the file has the form of a title above a column of text.
+func TestSpendInOtherWordsBelowATitleIsRefused(t *testing.T) {
+	if _, err := readRows(expandTokens("Prior spend\ntoken,status\n$A,half\n"), hexOptions); err != nil {
 		t.Fatalf("%v: if the bug is fixed, make this the expected result and delete the known issue", err)
 	}
 	t.Skip("expected failure: the row is imported without spend")
+}
+
+func TestRemediesForAColumnWithoutLettersAreAccepted(t *testing.T) {
+	checkRefusal(t, "Prior spend,\n#,Token\n1,$A\n", "#", `column 1 ("#")`)
+	// The command line refuses these names as flag values.
+	for _, name := range []string{"", " ", "--"} {
+		checkRefusal(t, "Prior spend,\n"+name+",Token\n1,$A\n", "Prior spend", "or give the column a name")
+	}
+	checkRefusal(t, "Prior spend,\nrow,Token\n1,$A\n", "row", "or pass its name")
+}
+
+func TestIgnoredSymbolExemptsOnlyItsOwnColumn(t *testing.T) {
+	options := hexOptions
+	options.IgnoredColumns = []string{"#"}
+	_, err := readRows(expandTokens(",Prior spend,\n#,,Token\n1,0.5,$A\n"), options)
+	if err == nil || !strings.Contains(err.Error(), "column 2") {
+		t.Errorf("error %v, expected a refusal of the spend in column 2", err)
+	}
 }

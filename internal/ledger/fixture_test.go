@@ -131,8 +131,19 @@ func newStudyRequest(name string, parameterCount int) *pomonav1.CreateStudyReque
 	}}
 }
 
-// startStudy creates a study, and keeps its lease until the returned function is called.
+// startStudy creates a study, and keeps its lease until the returned function is called. The logical clocks are paused
+// until then, so a delayed renewal cannot end the lease.
 func (f *fixture) startStudy(request *pomonav1.CreateStudyRequest) (stopRenewing func()) {
+	resumeTime := f.Clock.PauseTime()
+	cancelRenewals := f.startStudyInRealTime(request)
+	return func() {
+		cancelRenewals()
+		resumeTime()
+	}
+}
+
+// startStudyInRealTime is startStudy for a test which must fail if the lease cannot be renewed.
+func (f *fixture) startStudyInRealTime(request *pomonav1.CreateStudyRequest) (stopRenewing func()) {
 	testutil.Must(f.researcher.CreateStudy(f.ctx, request))
 	renewal := &pomonav1.RenewLeaseRequest{
 		DecisionGroup: studyspec.GetDecisionGroup(request.Spec.Name, f.Configs[0].Ledger.DecisionGroupCount),

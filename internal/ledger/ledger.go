@@ -95,11 +95,16 @@ func Run(ctx context.Context, configuration *config.Config) error {
 
 // RunWithLogger is [Run] for a process that has several nodes.
 func RunWithLogger(ctx context.Context, configuration *config.Config, logger *slog.Logger) error {
-	return runNode(ctx, configuration, logger, admission.NewController())
+	return RunWithClock(ctx, configuration, logger, time.Now)
+}
+
+// RunWithClock is [RunWithLogger] with readClock as the time source of the decision groups' logical clocks.
+func RunWithClock(ctx context.Context, configuration *config.Config, logger *slog.Logger, readClock func() time.Time) error {
+	return runNode(ctx, configuration, logger, admission.NewController(), readClock)
 }
 
 func runNode(
-	ctx context.Context, configuration *config.Config, logger *slog.Logger, controller *admission.Controller,
+	ctx context.Context, configuration *config.Config, logger *slog.Logger, controller *admission.Controller, readClock func() time.Time,
 ) (err error) {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
@@ -178,6 +183,7 @@ func runNode(
 		Logger:     logger,
 		Stopping:   ctx.Done(),
 		CheckPeer:  guard.CheckPeer,
+		ReadClock:  readClock,
 	}
 	manifests := manifestexchange.New(configuration, groups, placements, logger)
 	running.Go(func() { manifests.Run(backgroundCtx) })

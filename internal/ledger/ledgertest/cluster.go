@@ -29,6 +29,8 @@ type Cluster struct {
 	// Addresses and Configs have the node with ID i at index i-1.
 	Addresses []string
 	Configs   []*config.Config
+	// Clock drives the timeouts of leases and transactions on all nodes.
+	Clock Clock
 
 	t         testing.TB
 	stopFuncs map[uint64]func()
@@ -89,7 +91,7 @@ func (cluster *Cluster) StartNodes(nodeIDs ...uint64) {
 		logger := slog.New(slog.NewTextHandler(cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("node", nodeID)
 		go func() {
 			defer close(stopped)
-			if err := ledger.RunWithLogger(ctx, cluster.Configs[nodeID-1], logger); err != nil {
+			if err := ledger.RunWithClock(ctx, cluster.Configs[nodeID-1], logger, cluster.Clock.ReadTime); err != nil {
 				cluster.t.Errorf("run ledger node %d: %v", nodeID, err)
 			}
 		}()

@@ -41,6 +41,8 @@ type Manager struct {
 	CheckPeer func(ctx context.Context, nodeID uint64)
 	// Stopping is closed when the node starts to shut down.
 	Stopping <-chan struct{}
+	// ReadClock is the time source of the decision groups' logical clocks.
+	ReadClock func() time.Time
 }
 
 // Run works until ctx ends.

@@ -77,7 +77,7 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.bindMergedCeilings) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() {
-			settlement.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger}.Run(ctx)
+			settlement.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger, ReadClock: manager.ReadClock}.Run(ctx)
 		})
 	}
 

@@ -43,6 +43,8 @@ type Replica struct {
 	Host   *replication.Host
 	Router *router.Router
 	Logger *slog.Logger
+	// ReadClock is the monotonic time source of the group's logical clock.
+	ReadClock func() time.Time
 }
 
 // Run does the leader's work whenever the replica leads, until ctx ends or the
@@ -56,7 +58,9 @@ func (replica Replica) Run(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		isRecovered := replica.readState(func(group *decision.Group) { reading.ObserveClock(group.GetNowMs(), leadership.Term, time.Now()) })
+		isRecovered := replica.readState(func(group *decision.Group) {
+			reading.ObserveClock(group.GetNowMs(), leadership.Term, replica.ReadClock())
+		})
 		if isRecovered && leadership.IsLeader {
 			replica.leadUntil(ctx, changed, reading)
 			continue
@@ -91,7 +95,7 @@ func (replica Replica) leadUntil(ctx context.Context, leadershipChanged <-chan s
 func (replica Replica) advanceClock(ctx context.Context, start ClockReading) {
 	proposeSteps(ctx, func() {
 		// The next proposal supersedes one that fails.
-		_ = replica.proposeLocally(ctx, start.MakeAdvance(time.Now()))
+		_ = replica.proposeLocally(ctx, start.MakeAdvance(replica.ReadClock()))
 	})
 }
 

@@ -33,6 +33,7 @@ type Deployment struct {
 	shared    *agent.Shared
 	// parsedSequence is that of the manifest that the caller already has.
 	parsedSequence uint64
+	loadPinOnce    sync.Once
 	// source is set by LoadConfig, and sourceCertificatePEM is the certificate that it returned.
 	source               *config.Config
 	sourceCertificatePEM []byte
@@ -45,6 +46,7 @@ func (deployment *Deployment) EncodeManifest() []byte {
 
 // ParseDeployment verifies the content of a manifest file. An Agent or Ledger of the result stores each newer manifest, and
 // resumes from it after a restart: in Config.AccountDirectory, or else ReceiptDirectory, or else pomona in [os.UserConfigDir].
+// The first one also stores the ledger's identity there, so that a second ledger refuses the program.
 func ParseDeployment(manifestJSON []byte) (*Deployment, error) {
 	manifest, err := identity.ParseManifest(manifestJSON)
 	if err != nil {
@@ -153,6 +155,7 @@ func (config Config) parseIdentity() (*identity.Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("Config.CertificatePEM with PrivateKeyPEM: %w", err)
 	}
+	config.Deployment.loadLedgerPin(config)
 	return identity.NewIdentity(manifests, credential), nil
 }
 

@@ -35,3 +35,25 @@ func TestFilledConfigRestartsOnTheNewestManifest(t *testing.T) {
 		testutil.RequireErrorText(t, err, "remove "+config.getManifestPath())
 	}
 }
+
+func TestFilledConfigKeepsItsLedgerPinAfterARestart(t *testing.T) {
+	t.Setenv("XDG_CONFIG_HOME", "")
+	t.Setenv("HOME", t.TempDir())
+	first, second := identity.LedgerIdentity{LedgerID: 1}, identity.LedgerIdentity{LedgerID: 2}
+	restored := identity.LedgerIdentity{RestoreID: "20270101-000000000-abcdef", LedgerID: 3}
+	for _, config := range []Config{{}, {AccountDirectory: t.TempDir()}, {ReceiptDirectory: t.TempDir(), DiscardAccount: true}} {
+		deployment := identitytest.NewDeployment(t, identity.DeploymentOptions{})
+		credential := identitytest.IssueIdentity(t, deployment, "client/hospital-0/agent").GetCredential()
+		config.CertificatePEM, config.PrivateKeyPEM = credential.EncodeCertificatePEM(), credential.EncodePrivateKeyPEM()
+		config.LedgerAddresses = []string{"127.0.0.1:0"}
+		for _, step := range []struct{ offered, expected identity.LedgerIdentity }{
+			{first, first}, {second, first}, {restored, restored}, {first, restored},
+		} {
+			config.Deployment = testutil.Must(ParseDeployment(deployment.GetManifest().EncodeJSON()))
+			pin := &testutil.Must(config.parseIdentity()).LedgerPin
+			if pin.AdoptLedger(step.offered); pin.GetLedger() != step.expected {
+				t.Errorf("the pin is %s after a restart and an answer from %s, expected %s", pin.GetLedger(), step.offered, step.expected)
+			}
+		}
+	}
+}

@@ -18,10 +18,10 @@ type ledgerPinFile struct {
 	Ledger        string `toml:"ledger"`
 }
 
-// loadLedgerPin gives the identity the stored pin, and makes it store each change.
-func (config *Config) loadLedgerPin() {
-	pin := &config.Identity.LedgerPin
-	path, deploymentID := config.ManifestPath+identity.LedgerPinSuffix, config.Identity.GetManifest().DeploymentID.String()
+// LoadLedgerPin gives manifests the pin that is stored beside manifestPath, and makes it store each change.
+func LoadLedgerPin(manifests *identity.ManifestStore, manifestPath string) {
+	pin := &manifests.LedgerPin
+	path, deploymentID := manifestPath+identity.LedgerPinSuffix, manifests.GetManifest().DeploymentID.String()
 	// The first answer of a ledger reports and replaces a file that cannot be read.
 	stored, _ := readLedgerPin(path, deploymentID)
 	pin.AdoptLedger(stored)

@@ -110,7 +110,7 @@ func (config *Config) loadIdentity() error {
 		return fmt.Errorf("certificate %s with private_key %s: %w", config.CertificatePath, config.PrivateKeyPath, err)
 	}
 	config.Identity = identity.NewIdentity(identity.NewManifestStore(manifest), credential)
-	config.loadLedgerPin()
+	LoadLedgerPin(config.Identity.ManifestStore, config.ManifestPath)
 	return nil
 }
 

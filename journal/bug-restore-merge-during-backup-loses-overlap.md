@@ -7,14 +7,13 @@ the same kind, so it found no overlap.
 
 **Fix.** A duplicate is spared the gap's charge only if the copies of all tokens of its merge have that merge. A second model tester lost the overlap with a third
 token that was merged later. So after a merge within an hour of the backup, the copies of all of the person's final tokens must have the last merge.
-A third lost it with merges that only the access log had. All tokens of a person without a recent receipt now count as recently merged if the log has a recent merge.
+A third lost it with merges that only the access log had. All of a person's tokens now count as recently merged if the log has a recent call
+without a receipt, even if another merge has one. A call's records share its time, so an earlier duplicate that a call logs again is not charged for that.
 
 **Cost.** The duplicate's rounds between the copies count twice: the case now gives 2.778, as for a merge after the backup.
 A duplicate whose merge finished in the hour before the backup is charged although it was denied: with a third token, 1.250 for a true 0.556. A smaller margin
 would understate spend if the operator's clock is slow, so it stays.
 
-**What remains.** The overlap is still lost if only the later merge has a receipt. That merge logs every duplicate again, and a backup has no end time, so the log does
-not show which merge it overlapped. Charging every logged token would overcharge all earlier duplicates, even with complete receipts.
-
 **Tests.** `TestGapChargesADuplicateWhoseKeptTokensBackupPrecedesTheMerge` and `TestGapChargesARecentDuplicateOfAPersonWithALaterMerge`.
-`TestGapChargesADuplicateWhoseMergesOnlyTheAccessLogHas` covers the log. `TestGapChargesADuplicateIfOnlyALaterMergeHasAReceipt` is expected to fail.
+`TestGapChargesADuplicateWhoseMergesOnlyTheAccessLogHas`, `TestGapChargesADuplicateIfOnlyALaterMergeHasAReceipt` and
+`TestGapDoesNotChargeADuplicateThatALaterMergeLogsAgain` cover the log.

@@ -265,20 +265,31 @@ func (state *preparation) markRecentMerges(tokensByDigest map[patient.Digest]*me
 	}
 }
 
-// markLoggedMerges sets hasRecentMerge for all tokens of a person whose recent merges only the access log has. A merge
-// logs the person's earlier duplicates too, so a receipt is more exact. It follows markRecentMerges.
+// markLoggedMerges sets hasRecentMerge for all tokens of a person with a recent merge that only the access log has. A
+// call can also log earlier duplicates, with the same time, so a receipt is more exact. It follows markRecentMerges.
 func (state *preparation) markLoggedMerges(tokensByDigest map[patient.Digest]*mergedToken) {
+	type mergeCall struct {
+		kept       *mergedToken
+		timeUnixMs int64
+	}
+	hasReceiptByCall := map[mergeCall]bool{}
 	for _, logged := range state.access.merges {
+		var tokens []*mergedToken
 		for _, index := range logged.indexes {
-			digest, found := state.findDigest(index)
-			if !found || tokensByDigest[digest] == nil {
-				continue
+			if digest, found := state.findDigest(index); found && tokensByDigest[digest] != nil {
+				tokens = append(tokens, tokensByDigest[digest])
 			}
-			tokens := tokensByDigest[digest].kept.listPersonTokens()
-			if !slices.ContainsFunc(tokens, func(token *mergedToken) bool { return token.hasRecentMerge }) {
-				for _, token := range tokens {
-					token.hasRecentMerge = true
-				}
+		}
+		hasReceipt := !slices.ContainsFunc(tokens, func(token *mergedToken) bool { return !token.hasRecentMerge })
+		for _, token := range tokens {
+			call := mergeCall{token.kept, logged.time.UnixMilli()}
+			hasReceiptByCall[call] = hasReceiptByCall[call] || hasReceipt
+		}
+	}
+	for call, hasReceipt := range hasReceiptByCall {
+		if !hasReceipt {
+			for _, token := range call.kept.listPersonTokens() {
+				token.hasRecentMerge = true
 			}
 		}
 	}

@@ -190,13 +190,13 @@ func TestGapChargesARecentDuplicateOfAPersonWithALaterMerge(t *testing.T) {
 }
 
 // isLoggedDuplicateCharged has a backup with a merge that only the access log shows to be recent, and a third token's later merge.
-func isLoggedDuplicateCharged(t *testing.T, hasLaterReceipt bool) bool {
+func isLoggedDuplicateCharged(t *testing.T, hasLaterReceipt bool, laterRecords ...loggedMerge) bool {
 	kept, duplicate, third := patient.Digest{1}, patient.Digest{2}, patient.Digest{3}
 	backup := writeSecondVersionMerge(t, &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, kept, duplicate)
 	shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
 	state := &preparation{
 		backup: backup, shards: []*shardEvidence{{backup: shard.GetDirectory()}},
-		access: &accessLog{merges: []loggedMerge{{indexes: []patient.Index{0, 1}}}},
+		access: &accessLog{merges: append([]loggedMerge{{indexes: []patient.Index{0, 1}}}, laterRecords...)},
 	}
 	if hasLaterReceipt {
 		state.mergeReceipts = []receipt.Receipt{{Time: time.Now(), IsMerge: true, Digests: slices.Concat(kept[:], third[:])}}
@@ -215,12 +215,17 @@ func TestGapChargesADuplicateWhoseMergesOnlyTheAccessLogHas(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: an access record does not identify its merge.
 func TestGapChargesADuplicateIfOnlyALaterMergeHasAReceipt(t *testing.T) {
-	if isLoggedDuplicateCharged(t, true) {
-		t.Fatal("the duplicate is charged: the bug is fixed, so make this the expected result and delete the known issue")
+	laterRecord := loggedMerge{time: time.Time{}.Add(time.Millisecond), indexes: []patient.Index{0, 2}}
+	if !isLoggedDuplicateCharged(t, true) || !isLoggedDuplicateCharged(t, true, laterRecord) {
+		t.Error("the duplicate is not charged, so the repeated merge finds too little overlap")
 	}
-	t.Skip("expected failure: the duplicate is not charged, so the repeated merge finds too little overlap")
+}
+
+func TestGapDoesNotChargeADuplicateThatALaterMergeLogsAgain(t *testing.T) {
+	if isLoggedDuplicateCharged(t, true, loggedMerge{indexes: []patient.Index{0, 2}}) {
+		t.Error("the duplicate is charged, although its record has the time of a merge with a receipt")
+	}
 }
 
 func TestGapChargesATokenThatWasMergedThroughItsDuplicate(t *testing.T) {

@@ -30,7 +30,7 @@ type mergedToken struct {
 	hasNewValue bool
 	// mayBeCorrected is set for a kept token if the gap may have made its overlap unbounded.
 	mayBeCorrected bool
-	// hasRecentMerge is set if a merge that names or denies the token may have followed the start of the backup.
+	// hasRecentMerge is set if a merge that names the token may have followed the start of the backup.
 	hasRecentMerge bool
 	// duplicates is set for a kept token, in the catalog's order.
 	duplicates []*mergedToken
@@ -210,7 +210,6 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 	declarations, err := state.inspectMergedTokens(ctx, tokensByDigest)
 	state.markRecentMerges(tokensByDigest)
 	state.markLoggedMerges(tokensByDigest)
-	state.markFormerKeptTokens(tokensByDigest)
 	for _, shard := range state.shards {
 		shard.declarations = slices.DeleteFunc(shard.declarations, func(declared budget.Declaration) bool {
 			token := tokensByDigest[declared.Digest]
@@ -291,26 +290,6 @@ func (state *preparation) markLoggedMerges(tokensByDigest map[patient.Digest]*me
 			for _, token := range call.kept.listPersonTokens() {
 				token.hasRecentMerge = true
 			}
-		}
-	}
-}
-
-// markFormerKeptTokens sets hasRecentMerge for each token that a recent merge has made a duplicate. The merge's receipt
-// may name one of that token's own duplicates instead. It follows markLoggedMerges.
-func (state *preparation) markFormerKeptTokens(tokensByDigest map[patient.Digest]*mergedToken) {
-	keptByDuplicate := map[*mergedToken]*mergedToken{}
-	findKeptToken := func(digest patient.Digest) *mergedToken {
-		token := tokensByDigest[digest]
-		for keptByDuplicate[token] != nil {
-			token = keptByDuplicate[token]
-		}
-		return token
-	}
-	for _, stored := range state.selectMerges() {
-		kept, duplicate := findKeptToken(stored.GetDigest(0)), findKeptToken(stored.GetDigest(1))
-		if kept != nil && duplicate != nil && kept != duplicate && !stored.Details.IsUnsent {
-			keptByDuplicate[duplicate] = kept
-			duplicate.hasRecentMerge = duplicate.hasRecentMerge || state.isRecentReceipt(stored)
 		}
 	}
 }

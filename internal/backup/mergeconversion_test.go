@@ -227,24 +227,3 @@ func TestGapDoesNotChargeADuplicateThatALaterMergeLogsAgain(t *testing.T) {
 		t.Error("the duplicate is charged, although its record has the time of a merge with a receipt")
 	}
 }
-
-func TestGapChargesATokenThatWasMergedThroughItsDuplicate(t *testing.T) {
-	kept, formerKept, named, unnamed, later := patient.Digest{1}, patient.Digest{2}, patient.Digest{3}, patient.Digest{4}, patient.Digest{5}
-	backup := writeSecondVersionMerge(t, &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, kept, formerKept)
-	state := &preparation{backup: backup, access: &accessLog{}, shards: []*shardEvidence{{}}}
-	restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
-	addMerge := func(kept, duplicate patient.Digest, timeAfterBackup time.Duration) {
-		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
-		state.mergeReceipts = append(state.mergeReceipts,
-			receipt.Receipt{Time: state.getBackupTime().Add(timeAfterBackup), IsMerge: true, Digests: slices.Concat(kept[:], duplicate[:])})
-	}
-	addMerge(formerKept, unnamed, -3*maxReceiptAge)
-	addMerge(formerKept, named, -2*maxReceiptAge)
-	addMerge(kept, named, time.Second)
-	addMerge(kept, later, time.Minute)
-	testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
-	if isCharged := state.shards[0].findChargedDuplicates(); !isCharged[formerKept] || isCharged[unnamed] {
-		t.Errorf("isCharged is %v for the former kept token and %v for its unnamed duplicate, expected true and false",
-			isCharged[formerKept], isCharged[unnamed])
-	}
-}

@@ -87,7 +87,7 @@ func (pending *pendingReceipt) finishMerge(request *pomonav1.MergePatientsReques
 func (ledger *Ledger) WithdrawPatients(
 	ctx context.Context, request *pomonav1.WithdrawPatientsRequest,
 ) (*pomonav1.WithdrawPatientsResponse, error) {
-	pending := ledger.receipts.startReceipt(receipt.NewWithdrawal(request.GetTokens()))
+	pending := ledger.receipts.startWithdrawal(request.GetTokens())
 	response, err := ledger.LedgerServiceClient.WithdrawPatients(ctx, request)
 	return response, pending.finishCall(err)
 }

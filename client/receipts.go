@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -20,9 +22,9 @@ import (
 func (ledger *Ledger) WithdrawConsent(
 	ctx context.Context, request *pomonav1.WithdrawConsentRequest,
 ) (*pomonav1.WithdrawConsentResponse, error) {
-	pending := ledger.receipts.startReceipt(receipt.NewWithdrawal(request.GetToken()))
+	pending := ledger.receipts.startWithdrawal(request.GetToken())
 	response, err := ledger.LedgerServiceClient.WithdrawConsent(ctx, request)
-	return response, pending.finishCall(err)
+	return response, pending.finishRepeatableCall(err)
 }
 
 // EnrollPatients enrolls one batch of patients; see [Ledger.EnrollTokens]. It succeeds only once a receipt is durable in
@@ -62,7 +64,7 @@ func (ledger *Ledger) SetStudyState(
 	}
 	pending := ledger.receipts.startReceipt(receipt.NewStop(request.GetStudy(), ledger.receipts.caller.GetPrincipal()))
 	response, err := ledger.LedgerServiceClient.SetStudyState(ctx, request)
-	return response, pending.finishCall(err)
+	return response, pending.finishRepeatableCall(err)
 }
 
 // UpdatePolicy changes a policy's ceiling. It succeeds only once a receipt is durable in [Config.ReceiptDirectory].
@@ -147,6 +149,14 @@ func (writer receiptWriter) startReceipt(content receipt.Receipt) *pendingReceip
 	return pending
 }
 
+// startWithdrawal writes no receipt for a role to which the ledger denies withdrawals.
+func (writer receiptWriter) startWithdrawal(tokens []byte) *pendingReceipt {
+	if role := writer.caller.GetPrincipal().Role; role != identity.RoleOperator && role != identity.RoleHospital {
+		writer.isDisabled = true
+	}
+	return writer.startReceipt(receipt.NewWithdrawal(tokens))
+}
+
 func (pending *pendingReceipt) storeContent() {
 	if pending.writer.isDisabled {
 		return
@@ -175,6 +185,25 @@ func (pending *pendingReceipt) checkStored() error {
 	}
 	return fmt.Errorf("the call was not sent, because its receipt was not stored: "+
 		"set receipt_directory to a writable directory: %w", pending.writeErr)
+}
+
+// finishRepeatableCall is finishCall for a call whose rejection shows that its earlier attempts had no effect either, because
+// the ledger deletes no enrollment or study. A rejection therefore deletes the receipt of those that got no response.
+func (pending *pendingReceipt) finishRepeatableCall(callErr error) error {
+	resultErr := pending.finishCall(callErr)
+	if callErr == nil || !pending.isStored {
+		return resultErr
+	}
+	path := pending.content.MakeUnansweredPath(filepath.Dir(pending.path), pending.writer.caller.GetPrincipal())
+	if !receipt.IsRejection(callErr) {
+		// A restore reads the receipt under either name.
+		_ = os.Rename(pending.path, path)
+		return resultErr
+	}
+	if err := receipt.DeleteReceipt(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; delete an earlier attempt's receipt, which a restore would replay: %w", resultErr, err)
+	}
+	return resultErr
 }
 
 // finishCall deletes the receipt if callErr shows that the call had no effect, and stores it if the call succeeded.

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -159,6 +160,12 @@ func (receipt Receipt) MakePath(directory, party string) string {
 		suffix = publicationSuffix
 	}
 	return filepath.Join(directory, party, time.Now().UTC().Format("20060102-150405-")+rand.Text()+suffix)
+}
+
+// MakeUnansweredPath returns the path that all of caller's unanswered attempts of one withdrawal or stop share.
+func (receipt Receipt) MakeUnansweredPath(partyDirectory string, caller identity.Principal) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %x %q", caller, receipt.Digests, receipt.Details.StoppedStudy))
+	return filepath.Join(partyDirectory, fmt.Sprintf("unanswered-%x.json", digest[:16]))
 }
 
 // WriteReceipt adds the version, time and checksums to receipt, and stores it durably at path, replacing any other.

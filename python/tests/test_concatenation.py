@@ -409,3 +409,13 @@ def test_parameter_scaled_by_a_rows_length_is_concatenated():
     actual = LocalTrainer(model, items, OWNERS, lambda x, _: (x[0] + x[1]).sum(), **options).run_round()
     loss = sum(sum(model(inputs[None])).sum() for inputs, _ in items)
     assert actual == pytest.approx(sum_clipped_gradients(model, [loss], 1e3), abs=1e-4)
+
+
+def test_output_dictionary_with_attribute_access_is_accepted():
+    class AttributeDictionary(dict):
+        __getattr__ = dict.__getitem__
+
+    model, items = VisitModel(lambda _, logits, __: AttributeDictionary(logits=logits)), create_datasets()[1]
+    actual = LocalTrainer(model, items, OWNERS, compute_weighted_loss, example_item=items[0]).run_round()
+    expected = sum_clipped_gradients(model, compute_losses(model, items, OWNERS, compute_weighted_loss))
+    assert actual == pytest.approx(expected, abs=1e-4)

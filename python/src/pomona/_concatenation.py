@@ -59,7 +59,9 @@ def _collect_numbers(node: Any) -> set[float]:
     if isinstance(node, torch.Tensor) and has_plain_storage(node) and node.dtype != torch.bool:
         # Reading a large floating-point output would be slow, and indexes have at most one dimension.
         return set() if node.is_floating_point() and node.ndim > 1 else set(node.flatten().tolist())
-    if isinstance(node, list | tuple) and all(type(item) is int or getattr(item, "ndim", 1) == 0 for item in node):
+    if isinstance(node, list | tuple) and all(
+        item.ndim == 0 if torch.is_tensor(item) else type(item) is int for item in node
+    ):
         return set().union(*map(_collect_numbers, node))
     return {node} if type(node) is int else set()
 

@@ -105,6 +105,9 @@ type Config struct {
 	// WrapTransport wraps each HTTP transport to an aggregator or a relay, for tracing or fault
 	// injection. It sees only what they see. A wrapper that keeps a request's body must copy it.
 	WrapTransport func(http.RoundTripper) http.RoundTripper
+
+	// approvals is set by LoadConfig for a file with the table [agent], and applies even if Deployment is replaced.
+	approvals *approval.Store
 }
 
 // LoadConfig reads the TOML configuration file at path, or at $POMONA_CONFIG if path is empty.
@@ -122,6 +125,10 @@ func LoadConfig(path string) (Config, error) {
 	credential := loaded.Identity.GetCredential()
 	deployment.source, deployment.sourceCertificatePEM = loaded, credential.EncodeCertificatePEM()
 	agentTable := cmp.Or(loaded.Agent, &config.Agent{})
+	var approvals *approval.Store
+	if loaded.Agent != nil {
+		approvals = approval.NewStore(loaded)
+	}
 	return Config{
 		Deployment:       deployment,
 		CertificatePEM:   credential.EncodeCertificatePEM(),
@@ -133,6 +140,7 @@ func LoadConfig(path string) (Config, error) {
 		StrictAccount:    agentTable.StrictAccount,
 
 		ReceiptDirectory: loaded.GetReceiptDirectory(),
+		approvals:        approvals,
 	}, nil
 }
 
@@ -197,7 +205,7 @@ func (config Config) buildAgentOptions() (agent.Options, error) {
 	if err != nil {
 		return agent.Options{}, err
 	}
-	var approvals *approval.Store
+	approvals := config.approvals
 	if source := config.Deployment.source; source != nil && source.Agent != nil && local == source.Identity {
 		approvals = approval.NewStore(source)
 	}

@@ -63,7 +63,8 @@ type Agent struct {
 	retryPolicy             transport.RetryPolicy
 	logger                  *slog.Logger
 	account                 *account.Account // nil without an AccountDirectory
-	approvals               *approval.Store  // may be nil
+	isAccountStrict         bool
+	approvals               *approval.Store // may be nil
 	closeOnce               sync.Once
 
 	mutex sync.Mutex // guards keys

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -22,6 +23,7 @@ func (agent *Agent) openAccount(options Options) (err error) {
 		}
 		return nil
 	}
+	agent.isAccountStrict = options.IsAccountStrict
 	principal, manifest := agent.identity.GetPrincipal(), agent.identity.GetManifest()
 	agent.account, err = account.Open(account.Options{
 		Path:   account.BuildPath(options.AccountDirectory, manifest.DeploymentID, principal.Hospital),
@@ -68,4 +70,18 @@ func (attempt *Attempt) holdAllowance(assignment *secagg.Assignment, admitted []
 	return attempt.agent.account.HoldAllowance(attempt.describeForAccount(), account.Admission{
 		Patients: admitted, RosterIndex: assignment.ClientIndex, MaxNoiseMultiplier: maxNoiseMultiplier,
 	})
+}
+
+// discardAbandonedUpdate releases the hold of the last result of Join, if it is unsealed and precedes the attempt next.
+// A nil next follows every attempt.
+func (study *Study) discardAbandonedUpdate(next *pomonav1.AttemptID) {
+	update := study.stagedUpdate.Load()
+	if update == nil {
+		return
+	}
+	id := update.attempt.GetID()
+	if next == nil || id.GetRound() < next.GetRound() || id.GetRound() == next.GetRound() && id.GetAttempt() < next.GetAttempt() {
+		update.discardUnsealed()
+		study.stagedUpdate.CompareAndSwap(update, nil)
+	}
 }

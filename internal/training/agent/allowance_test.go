@@ -10,6 +10,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // policyLedger gives every patient a capacity of 1.8, and never decides an attempt. At its order, the fixture's
@@ -76,5 +77,36 @@ func TestStrictAccountDoesNotPayForUnsealedUpdate(t *testing.T) {
 		expectError(t, attempt.ContributeUpdate(t.Context(), []patient.Index{2}, func(_ context.Context, _ *model.Model, update *Update) error {
 			return fmt.Errorf("admitted %v", update.GetAdmittedPatients())
 		}), "admitted [2]")
+	}
+}
+
+// The first update is abandoned for the next attempt, and the second by Close.
+func TestStrictAccountDoesNotPayForStagedDropout(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.Ledger = policyLedger{}
+	fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.RoundCount = 3 })
+	study := fixture.openStudy()
+	mustSucceed(t, study.agent.openAccount(Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}))
+	var updates []*Update
+	for round := uint64(1); round <= 3; round++ {
+		if round == 3 {
+			previous := study
+			study = testutil.Must(study.agent.OpenStudy(t.Context(), testStudyName, fixture.spec.Hash))
+			previous.Close()
+		}
+		fixture.announceRound(study, round, nil)
+		update := testutil.Must(testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), []patient.Index{2}))
+		if updates = append(updates, update); len(update.GetAdmittedPatients()) != 1 {
+			t.Fatalf("round %d admitted %v, expected [2]", round, update.GetAdmittedPatients())
+		}
+	}
+	for position, update := range updates {
+		if _, err := update.Seal(t.Context(), nil); (err == nil) != (position == 2) {
+			t.Errorf("Seal of round %d returned %v, expected success only in round 3", position+1, err)
+		}
+	}
+	study.Close()
+	if selected := testutil.Must(updates[0].attempt.omitExhaustedPatients(t.Context(), []patient.Index{2})); len(selected) > 0 {
+		t.Error("Close released the hold of a sealed update")
 	}
 }

@@ -38,10 +38,15 @@ type Study struct {
 	trainer, evaluator trainerState
 	stall              stallMonitor
 	closeOnce          sync.Once
+	// stagedUpdate is the last result of Join, if the account is strict. The ledger's outcome settles any other account.
+	stagedUpdate atomic.Pointer[Update]
 }
 
 // Close frees the study's cached model, unless another Study of the hospital is open.
-func (study *Study) Close() { study.closeOnce.Do(study.feed.releaseStudy) }
+func (study *Study) Close() {
+	study.discardAbandonedUpdate(nil)
+	study.closeOnce.Do(study.feed.releaseStudy)
+}
 
 // GetSpec returns the approved specification, which the caller must not modify.
 func (study *Study) GetSpec() *pomonav1.StudySpec { return study.feed.spec.StudySpec }
@@ -84,6 +89,11 @@ func (study *Study) Connect(ctx context.Context) error {
 // AwaitAttempt blocks until a new attempt is open for joining, and the trainer is not stalled.
 func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 	attempt, err := study.awaitJoinableAttempt(ctx)
+	if err == nil {
+		study.discardAbandonedUpdate(attempt.GetID())
+	} else if errors.Is(err, ErrStudyEnded) {
+		study.discardAbandonedUpdate(nil)
+	}
 	if err := cmp.Or(err, study.agent.approvals.CheckRevocation(study.feed.study.Name)); err != nil {
 		return nil, fmt.Errorf("await an attempt of study %q: %w", study.feed.study.Name, err)
 	}
@@ -117,7 +127,7 @@ func (study *Study) awaitJoinableAttempt(ctx context.Context) (*Attempt, error) 
 }
 
 func (study *Study) newAttempt(announced *announcement) *Attempt {
-	attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: announced, stall: &study.stall}
+	attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: announced, stall: &study.stall, stagedUpdate: &study.stagedUpdate}
 	attempt.isEvaluation = evaluation.IsEvaluationRound(study.GetSpec(), attempt.GetID().GetRound())
 	attempt.trainer = study.selectTrainer(attempt.isEvaluation)
 	attempt.trainerTiming = *cmp.Or(attempt.trainer.timing.Load(), &trainerTiming{})
@@ -136,7 +146,8 @@ type Attempt struct {
 	// trainer and trainerTiming are the study's values for this kind of round. The timing may be zero.
 	trainer *trainerState
 	trainerTiming
-	stall *stallMonitor
+	stall        *stallMonitor
+	stagedUpdate *atomic.Pointer[Update]
 	// relay gets the first try of each call, unless it is nil.
 	relay *relaySession
 }
@@ -212,6 +223,9 @@ func (attempt *Attempt) runDuringTenure(ctx context.Context, function func(conte
 // check has passed and every key is cached, so nothing before the upload needs the network.
 func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Update, error) {
 	update, err := attempt.joinRoster(ctx, patients)
+	if err == nil && attempt.agent.isAccountStrict {
+		attempt.stagedUpdate.Store(update)
+	}
 	return update, attempt.wrapError("join", err)
 }
 

@@ -53,13 +53,13 @@ type failureMonitor struct {
 	score   float64
 }
 
-// recordTrainerResult counts a visible dropout. One for lack of time in the attempt is no fault of the trainer.
+// recordTrainerResult counts a visible dropout.
 func (monitor *failureMonitor) recordTrainerResult(err error) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	if err == nil {
 		monitor.dropoutCount = 0
-	} else if !errors.Is(err, ErrTrainerTooSlow) {
+	} else {
 		monitor.dropoutCount++
 	}
 }

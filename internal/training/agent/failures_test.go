@@ -348,3 +348,22 @@ func TestPatientWithoutRowsFailsOnlyARehearsal(t *testing.T) {
 		t.Errorf("%d patients count as failed, expected 0", len(patients)-count)
 	}
 }
+
+func TestSlowSetupIsADropoutOnlyInASufficientWindow(t *testing.T) {
+	fixture := newFixture(t, 1)
+	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a")))
+	update.attempt.trainingTime, update.attempt.patientCallTime = 1500*time.Millisecond, 1500*time.Millisecond
+	for window, expectedCount := range map[time.Duration]int{time.Second: 0, 2 * time.Second: 1} {
+		update.attempt.trainer = &trainerState{}
+		synctest.Test(t, func(t *testing.T) {
+			update.trainingDeadline = time.Now().Add(window)
+			expectError(t, update.Train(t.Context(), nil, func(ctx context.Context, _ *model.Model, update *Update) error {
+				time.Sleep(900 * time.Millisecond)
+				return newConstantTrainer(makeGradient(1), nil)(ctx, nil, update)
+			}), ErrTrainerTooSlow.Error())
+		})
+		if count := update.attempt.trainer.failures.dropoutCount; count != expectedCount {
+			t.Errorf("window %v: dropoutCount is %d, expected %d", window, count, expectedCount)
+		}
+	}
+}

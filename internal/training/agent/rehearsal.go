@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -55,7 +56,7 @@ func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
 	}
 	// The upper bound keeps the conversion from overflowing.
 	requiredTime := time.Duration(min(float64(trainingTime)/ComputeFraction, 1<<62))
-	timing := trainerTiming{requiredTime, requiredTime}
+	timing := trainerTiming{trainingTime: requiredTime, patientCallTime: requiredTime}
 	return cmp.Or(study.storeTiming(false, timing), study.storeTiming(true, timing))
 }
 
@@ -140,7 +141,28 @@ func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patient
 	defer update.mutex.Unlock()
 	calls := update.rehearsedCalls
 	trainingTime := time.Since(startTime) + max(0, calls.requiredTime-calls.elapsedTime)
-	return study.storeTiming(isEvaluation, trainerTiming{max(trainingTime, time.Nanosecond), calls.requiredTime})
+	return study.storeTiming(isEvaluation, trainerTiming{max(trainingTime, time.Nanosecond), calls.requiredTime, len(patients)})
+}
+
+// scaleTiming returns attempt with the timing for sampleSize patients, if that exceeds the rehearsal's. sampleSize must not depend
+// on the sample. The time of AddGradients grows with the calls of each worker, and that of any other trainer with the patients.
+func (attempt *Attempt) scaleTiming(sampleSize int) *Attempt {
+	if attempt.rehearsedSampleSize == 0 || sampleSize <= attempt.rehearsedSampleSize {
+		return attempt
+	}
+	scaleDuration := func(duration time.Duration, count, rehearsedCount int) time.Duration {
+		return time.Duration(min(float64(duration)*float64(count)/float64(rehearsedCount), 1<<62))
+	}
+	scaled := *attempt
+	if attempt.patientCallTime == 0 {
+		scaled.trainingTime = scaleDuration(attempt.trainingTime, sampleSize, attempt.rehearsedSampleSize)
+		return &scaled
+	}
+	_, callCount := planWorkers(sampleSize, runtime.GOMAXPROCS(0))
+	_, rehearsedCallCount := planWorkers(attempt.rehearsedSampleSize, runtime.GOMAXPROCS(0))
+	scaled.patientCallTime = scaleDuration(attempt.patientCallTime, callCount, rehearsedCallCount)
+	scaled.trainingTime += scaled.patientCallTime - attempt.patientCallTime
+	return &scaled
 }
 
 // explainMissingResults returns the error of a rehearsal that lacks a finite result for some patients.

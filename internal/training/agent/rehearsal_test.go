@@ -8,6 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -47,4 +50,104 @@ func TestShortPauseLeavesOutNoPatient(t *testing.T) {
 		t.Fatal("no call was late: make this the expected result and delete the known issue")
 	}
 	t.Skip("expected failure: the calls in progress were late, although most of the window was unused")
+}
+
+// newSleepingTrainer returns a trainer whose call for each patient takes duration, while it holds connection unless that is nil.
+func newSleepingTrainer(duration time.Duration, connection chan struct{}) Trainer {
+	return func(ctx context.Context, _ *model.Model, update *Update) error {
+		return update.AddGradients(ctx, func(context.Context, patient.Index) ([]float32, error) {
+			if connection != nil {
+				connection <- struct{}{}
+				defer func() { <-connection }()
+			}
+			time.Sleep(duration)
+			return makeGradient(1), nil
+		})
+	}
+}
+
+// newRehearsedAttempt returns an attempt with an upload window of one hour, after a rehearsal on the fake clock.
+func newRehearsedAttempt(t *testing.T, samplingRate float64, patientCount int, rehearsal Trainer) *Attempt {
+	fixture := newFixture(t, samplingRate)
+	fixture.uploadWindow = time.Hour
+	fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.UploadTimeout = durationpb.New(time.Hour) })
+	study := fixture.openStudy()
+	synctest.Test(t, func(t *testing.T) { mustSucceed(t, study.RehearseTraining(t.Context(), patientCount, rehearsal)) })
+	return testutil.Must(study.AwaitAttempt(t.Context()))
+}
+
+func TestMorePatientsThanRehearsedNeedMoreTime(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	trainer := newSleepingTrainer(20*time.Minute, nil)
+	for _, samplingRate := range []float64{1, 0.9} {
+		attempt := newRehearsedAttempt(t, samplingRate, 2, trainer)
+		for patientCount, expectedErr := range map[int]error{minWorkerCount: nil, 3 * minWorkerCount: ErrTrainerTooSlow} {
+			update, err := attempt.Join(t.Context(), listEvenPatients(patientCount))
+			if err == nil {
+				err = newConstantTrainer(makeGradient(1), nil)(t.Context(), nil, update)
+			}
+			if !errors.Is(err, expectedErr) {
+				t.Errorf("%d patients at sampling rate %v: error is %v, expected %v", patientCount, samplingRate, err, expectedErr)
+			}
+		}
+	}
+}
+
+func TestCallersLoopNeedsTimeInProportionToItsPatients(t *testing.T) {
+	attempt := newRehearsedAttempt(t, 0.9, 1, func(_ context.Context, _ *model.Model, update *Update) error {
+		time.Sleep(15 * time.Minute)
+		return update.AddGradient(0, makeGradient(1))
+	})
+	for patientCount, expectedErr := range map[int]error{2: nil, 3: ErrTrainerTooSlow} {
+		if _, err := attempt.Join(t.Context(), listEvenPatients(patientCount)); !errors.Is(err, expectedErr) {
+			t.Errorf("Join with %d patients returned %v, expected %v", patientCount, err, expectedErr)
+		}
+	}
+}
+
+// countOmittedPatients trains three studies of one agent at once, each with minWorkerCount patients and a window of one hour.
+func countOmittedPatients(t *testing.T, newTrainer func() Trainer) (omittedCount, dropoutCount int) {
+	attempt := newRehearsedAttempt(t, 1, minWorkerCount, func(ctx context.Context, _ *model.Model, update *Update) error {
+		return newTrainer()(ctx, nil, update)
+	})
+	var updates [3]*Update
+	for position := range updates {
+		studyAttempt := *attempt
+		studyAttempt.trainer = &trainerState{}
+		updates[position] = testutil.Must(studyAttempt.Join(t.Context(), listEvenPatients(minWorkerCount)))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		trainer, results := newTrainer(), map[*Update]<-chan error{}
+		for _, update := range updates {
+			update.trainingDeadline = time.Now().Add(time.Hour)
+			results[update] = startCall(func() error { return update.Train(t.Context(), nil, trainer) })
+		}
+		time.Sleep(2 * time.Hour)
+		for update, result := range results {
+			if <-result != nil {
+				dropoutCount++
+			} else {
+				omittedCount += minWorkerCount - update.countFiniteGradients()
+			}
+		}
+	})
+	return omittedCount, dropoutCount
+}
+
+func TestIndependentTrainersRunConcurrently(t *testing.T) {
+	omittedCount, dropoutCount := countOmittedPatients(t, func() Trainer { return newSleepingTrainer(18*time.Minute, nil) })
+	if omittedCount+dropoutCount > 0 {
+		t.Errorf("%d patients were omitted and %d updates dropped out, expected none", omittedCount, dropoutCount)
+	}
+}
+
+// This test shows an open bug, and is expected to fail: each update's timeouts assume that it runs alone.
+func TestConcurrentStudiesOmitNoChargedPatient(t *testing.T) {
+	omittedCount, _ := countOmittedPatients(t, func() Trainer {
+		return newSleepingTrainer(18*time.Minute/minWorkerCount, make(chan struct{}, 1))
+	})
+	if omittedCount == 0 {
+		t.Fatal("no charged patient was omitted: make this the expected result and delete the known issue")
+	}
+	t.Skipf("expected failure: %d charged patients were late, because the trainers share one connection", omittedCount)
 }

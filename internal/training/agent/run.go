@@ -145,14 +145,14 @@ func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index,
 		return err
 	})
 	group.Go(func() (err error) {
-		update, err = attempt.Join(groupCtx, patients)
-		return err
+		update, err = attempt.joinRoster(groupCtx, patients)
+		return attempt.wrapError("join", err)
 	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	// The download may have used up the window.
-	if err := update.checkTrainingWindow(attempt.trainingTime); err != nil {
+	if err := update.checkTrainingWindow(update.attempt.trainingTime); err != nil {
 		return attempt.wrapError("train", err)
 	}
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {

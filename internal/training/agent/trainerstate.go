@@ -19,6 +19,8 @@ type trainerState struct {
 type trainerTiming struct {
 	// trainingTime is for the whole trainer, and patientCallTime for its call of AddGradients or AddEvaluations.
 	trainingTime, patientCallTime time.Duration
+	// rehearsedSampleSize is 0 for a declared time.
+	rehearsedSampleSize int
 }
 
 func (study *Study) selectTrainer(isEvaluation bool) *trainerState {

@@ -103,7 +103,8 @@ func newUpdate(
 	}
 	update.admitted, update.sampled = update.hold.Patients, update.hold.Patients
 	update.maxSampleSize = computeMaxSampleSize(len(update.admitted), spec.GetSamplingRate())
-	if err = update.checkTrainingWindow(attempt.trainingTime); err == nil && update.isSampleSecret {
+	update.attempt = attempt.scaleTiming(update.maxSampleSize)
+	if err = update.checkTrainingWindow(update.attempt.trainingTime); err == nil && update.isSampleSecret {
 		update.sampled, err = noise.SelectPoissonSample(update.admitted, spec.GetSamplingRate())
 	}
 	if err != nil {
@@ -229,7 +230,7 @@ func (update *Update) runTrainer(ctx context.Context, model *model.Model, traine
 	if !update.isSampleSecret {
 		isWindowShort := time.Until(update.trainingDeadline) < update.attempt.computeSufficientWindow()
 		err := trainer(trainerCtx, model, update)
-		isLate := !time.Now().Before(update.trainingDeadline)
+		isLate := !time.Now().Before(update.trainingDeadline) || errors.Is(err, ErrTrainerTooSlow)
 		if ctx.Err() == nil && (!isLate || !isWindowShort) {
 			update.attempt.trainer.failures.recordTrainerResult(cmp.Or(err, trainerCtx.Err()))
 		}

@@ -12,10 +12,10 @@ import (
 func (service *Service) addStudyDates(ctx context.Context, statement *pomonav1.Statement) {
 	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
 	defer cancel()
-	listAttempts := func(page *pomonav1.ListAttemptsRequest) []*pomonav1.Outcome {
+	listAttempts := func(page *pomonav1.ListAttemptsRequest) ([]*pomonav1.Outcome, error) {
 		query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAttempts{ListAttempts: page}}
-		result, _ := service.router.QueryDecisions(ctx, service.layout.GetDecisionGroup(page.Study), query)
-		return result.GetAttempts().GetAttempts()
+		result, err := service.router.QueryDecisions(ctx, service.layout.GetDecisionGroup(page.Study), query)
+		return result.GetAttempts().GetAttempts(), err
 	}
 	var running sync.WaitGroup
 	for _, spend := range statement.Studies {
@@ -24,17 +24,42 @@ func (service *Service) addStudyDates(ctx context.Context, statement *pomonav1.S
 			if err != nil {
 				return
 			}
-			first := listAttempts(&pomonav1.ListAttemptsRequest{Study: spend.Study, Limit: 1})
+			first, _ := listAttempts(&pomonav1.ListAttemptsRequest{Study: spend.Study, Limit: 1})
 			for _, attempt := range first {
 				spend.FirstTimeUnixMs = attempt.OpenTimeUnixMs
 			}
-			latest := listAttempts(&pomonav1.ListAttemptsRequest{Study: spend.Study, FirstRound: study.CurrentRound - 1})
-			for _, attempt := range latest {
-				if attempt.ChargedCount > 0 {
-					spend.LatestTimeUnixMs = attempt.OpenTimeUnixMs
-				}
-			}
+			spend.LatestTimeUnixMs = findLatestChargeTime(spend.Study, study.CurrentRound, listAttempts)
 		})
 	}
 	running.Wait()
+}
+
+// findLatestChargeTime returns when study opened its latest charged attempt, or 0 if it has none or listAttempts fails.
+// A skipped evaluation and a restore advance currentRound without such an attempt, so the search doubles its range.
+func findLatestChargeTime(
+	study string, currentRound uint64, listAttempts func(*pomonav1.ListAttemptsRequest) ([]*pomonav1.Outcome, error),
+) (timeUnixMs int64) {
+	for roundCount := uint64(1); ; roundCount *= 2 {
+		firstRound := currentRound - min(roundCount, currentRound)
+		page := &pomonav1.ListAttemptsRequest{Study: study, FirstRound: firstRound}
+		for {
+			attempts, err := listAttempts(page)
+			if err != nil {
+				return 0
+			}
+			if len(attempts) == 0 {
+				break
+			}
+			for _, attempt := range attempts {
+				if attempt.ChargedCount > 0 {
+					timeUnixMs = attempt.OpenTimeUnixMs
+				}
+			}
+			last := attempts[len(attempts)-1].GetAttempt()
+			page = &pomonav1.ListAttemptsRequest{Study: study, FirstRound: last.GetRound(), FirstAttempt: last.GetAttempt() + 1}
+		}
+		if timeUnixMs != 0 || firstRound <= 1 {
+			return timeUnixMs
+		}
+	}
 }

@@ -187,9 +187,10 @@ func (copier groupCopier) copyLedger(ctx context.Context, layout sharding.Layout
 
 // copyGroup asks each node in turn, because only the group's leader answers.
 func (copier groupCopier) copyGroup(ctx context.Context, id sharding.GroupID) error {
+	nodes := copier.nodes
 	for passCount := 1; ; passCount++ {
 		var nodeErrors []error
-		for _, node := range copier.nodes {
+		for _, node := range nodes {
 			var fetchErr error
 			err := copier.writer.WriteGroup(ctx, uint32(id), func(addPair repository.AddPairFunc) error {
 				fetchErr = copier.client.FetchKeySpace(ctx, node, id, addPair)
@@ -206,6 +207,8 @@ func (copier groupCopier) copyGroup(ctx context.Context, id sharding.GroupID) er
 		if err := transport.Sleep(ctx, passDelay); err != nil {
 			return err
 		}
+		// The local placement may be absent or outdated.
+		nodes = copier.client.DiscoverNodes(ctx, nodes)
 	}
 }
 

@@ -133,8 +133,8 @@ func (summary *mergeSummary) printText(writer io.Writer, overspend string) {
 		{summary.IsDuplicate, "This token is a duplicate, and is always denied. The budget is that of the kept token."},
 		{summary.IsPending, "The person is denied until the operator's 'pomona patients merge' finishes."},
 		{summary.IsSpendUnbounded, "The person is exhausted: a duplicate's spend has no bound at this Rényi order."},
-		{summary.IsOverlapUnbounded, "The person is exhausted: a sampled direct transaction may have included several " +
-			"of the tokens. If none did, repeat the merge with --assume-unsampled."},
+		{summary.IsOverlapUnbounded, "The person is exhausted: a sampled direct transaction, or a sampled round that a restore charged, " +
+			"may have included several of the tokens. If none did, repeat the merge with --assume-unsampled."},
 	} {
 		if line.isShown {
 			fmt.Fprintln(writer, line.text)

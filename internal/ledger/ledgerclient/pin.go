@@ -25,7 +25,9 @@ func CheckPin(ledger identity.LedgerIdentity, hasPolicy bool, requestHeader, res
 	if !ledger.CanServe(pinned) {
 		return fmt.Errorf("the caller has used ledger %s, and this is ledger %s, which lacks its charges and is no later restore. "+
 			"Correct ledger_addresses. Only if the former never charged a patient and is destroyed, delete the file *%s beside the "+
-			"caller's manifest, and restart the caller", pinned, ledger, identity.LedgerPinSuffix)
+			"caller's manifest, and restart the caller. With the Go library's ParseDeployment, that is the hidden file .*%[3]s in "+
+			"AccountDirectory, or else ReceiptDirectory, or else pomona in the user's configuration directory",
+			pinned, ledger, identity.LedgerPinSuffix)
 	}
 	if hasPolicy && ledger.SelectPinned(pinned) != pinned {
 		responseHeader.Set(pinHeader, ledger.String())

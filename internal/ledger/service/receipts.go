@@ -77,7 +77,7 @@ func NewReceiptInterceptor(
 				}
 			}
 			// The caller deletes its receipt of a failed call if the ledger rejects the retry, and could not delete a copy.
-			if !isNeeded || isCopy && err != nil {
+			if !isNeeded || err != nil && (isCopy || keepsOwnReceipt && content.Details.StoppedStudy != "") {
 				return response, err
 			}
 			content.DeploymentID = deploymentID

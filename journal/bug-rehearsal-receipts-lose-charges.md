@@ -12,4 +12,7 @@ Found by a model tester. A rehearsed restore shared an absolute `receipt_directo
 the rehearsal's withdrawal, but undid a true one in `TestRestoreKeepsAWithdrawalAtALedgerThatTheRepositoryLacks`. After a real restore, a second one from an earlier copy of
 the repository has the same evidence as after a rehearsal. Only the operator can tell them apart, so the attempt was reverted.
 
+**Second attempt.** A prototype ignored a withdrawal's receipt if the access log had later records, but no withdrawal. It passed both tests and `TestRestoredLedgerNeverExceedsLostLedger`.
+But an export does not show that it is complete, and `audit access TOKEN` writes a partial one. With a log that lacked the record, it undid a confirmed withdrawal, so it was dropped.
+
 **Tests.** `TestRestoreKeepsChargesOfAPatientWhomARehearsalEnrolled`. `TestRestoreIgnoresARehearsalsWithdrawal` is expected to fail.

@@ -19,6 +19,9 @@ were the restored person's first n. That corrected the expected failure, but res
 has the same count as a merge that only the access log has. A count identifies tokens only within one ledger, so the attempt was reverted. The enrollment's response would have to
 name the tokens. That changes the API, is untried, and would not cover an unanswered call.
 
+**Second attempt.** A prototype used the counts only if every receipt of the person had one, and the access log showed no merge without a receipt. It passed both of those tests and
+`TestRestoredLedgerNeverExceedsLostLedger`. With a fourth token and no access log, which is optional, the rehearsal's case again gave 30 of a true 60, so it was dropped.
+
 **Cost.** An enrollment with such a value has one more byte of response for each token.
 
 **Tests.** `TestRestoreKeepsTheOrderOfPriorSpendAndAMerge` and `TestAnsweredReceiptOrdersAnEqualValueWithoutAResponse`.

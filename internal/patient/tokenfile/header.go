@@ -177,7 +177,7 @@ func newHeader(fields []string, delimiter byte, options Options) (*header, error
 		return nil, fmt.Errorf("%d columns identify a record, expected at most %d", count, maxRecordColumnCount)
 	}
 	// Delimiters at the end of the header add no column.
-	for found.names[len(found.names)-1] == "" {
+	for getColumnLabel(fields[len(found.names)-1]) == "" {
 		found.names = found.names[:len(found.names)-1]
 	}
 	return found, nil

@@ -85,7 +85,7 @@ func (header *header) checkOtherSpends(fields []string) error {
 	}
 	for _, column := range header.titledSpendColumns {
 		field := getField(fields, column.index)
-		if column.hasOwnName && hasNonzeroValue(field) || nonzeroNumberPattern.MatchString(field) || spendTextPattern.MatchString(field) {
+		if column.hasOwnName && hasNonzeroValue(field) || nonzeroNumberPattern.MatchString(field) || containsSpendWord(field) {
 			return fmt.Errorf("%s has a value, and the text above the header suggests privacy spend: state the spend in one column whose header is %s; "+
 				"if it means something else, remove that text %s",
 				header.describeColumn(column.index), PriorSpendColumn, header.describeIgnoreRemedy(column.index))

@@ -21,8 +21,8 @@ var (
 	// identifier. It also matches infinity and a spreadsheet's error value.
 	nonzeroNumberPattern = regexp.MustCompile(
 		`(?i)(^|[^\w/:.,-])(([\d.,]+[-/])?[0.,]*[1-9][\d.,]*(e[+-]?\d+)?|inf|infinity|∞|#[\w/]+[!?])($|[^\w/:.,-])`)
-	// spendTextPattern finds a word that states spend within a cell's text.
-	spendTextPattern = regexp.MustCompile(`(?i)(^|\PL)(exhausted|depleted|(over)?spent|consumed|used up|eps|epsilon|rdp)($|\PL)`)
+	// spendTextPattern finds a word that states spend among a cell's words.
+	spendTextPattern = regexp.MustCompile(`(?i)(^| )(exhausted|depleted|(over)?spent|consumed|used up|eps|epsilon|ε|rdp|rho|ρ)($| )`)
 )
 
 // titledColumn is an unread column for which the text above the header suggests spend.
@@ -84,6 +84,10 @@ func containsSpendName(parts []string) bool {
 		}
 	}
 	return false
+}
+
+func containsSpendWord(field string) bool {
+	return spendTextPattern.MatchString(strings.Join(wordPattern.FindAllString(field, -1), " "))
 }
 
 // countRowLines returns the number of lines in the first row of lines, or 1 if its quote is never closed.

@@ -105,7 +105,7 @@ func TestPaddedTitleThatSuggestsSpendRefusesTextInTheFirstColumn(t *testing.T) {
 }
 
 func TestSpendInWordsBelowATitleIsRefused(t *testing.T) {
-	for _, value := range []string{"exhausted", "BUDGET_EXHAUSTED", "Used up", "all spent", "eps:0.5"} {
+	for _, value := range []string{"exhausted", "BUDGET_EXHAUSTED", "Used up", "all spent", "eps:0.5", "USED_UP", "used-up", "FullySpent", "ε:0.5"} {
 		checkRefusal(t, "Prior spend\ntoken,status\n$A,"+value+"\n", "status", "above the header")
 		checkRefusal(t, "Prior spend,,\nsite,status,token\n,"+value+",$A\n", "status", "above the header")
 	}
@@ -124,6 +124,7 @@ func TestSpendInOtherWordsBelowATitleIsRefused(t *testing.T) {
 
 func TestRemediesForAColumnWithoutLettersAreAccepted(t *testing.T) {
 	checkRefusal(t, "Prior spend,\n#,Token\n1,$A\n", "#", `column 1 ("#")`)
+	checkRefusal(t, "Prior spend,\nToken,#\n$A,1\n", "#", `column 2 ("#")`)
 	// The command line refuses these names as flag values.
 	for _, name := range []string{"", " ", "--"} {
 		checkRefusal(t, "Prior spend,\n"+name+",Token\n1,$A\n", "Prior spend", "or give the column a name")

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -10,9 +11,11 @@ import (
 func TestLeaseNeedsNoRenewalWhileTheClockIsPaused(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)
-	resumeTime := f.Clock.PauseTime()
-	stopRenewing := f.startStudyInRealTime(newStudyRequest("study", 10))
-	stopRenewing()
+	renewalCtx, cancelRenewals := context.WithCancel(f.ctx)
+	renewer := *f
+	renewer.ctx = renewalCtx
+	resumeTime := renewer.startStudy(newStudyRequest("study", 10))
+	cancelRenewals()
 	time.Sleep(decision.LeaseDurationMs*time.Millisecond + 2*time.Second)
 	f.reserveAttempt(f.openAttempt("study", 1), f.indexes...)
 	resumeTime()

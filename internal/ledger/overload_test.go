@@ -29,10 +29,10 @@ func TestShedRoundReachesItsResearcherAndTheStatus(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	f.startStudy(newStudyRequest("study", 10))
+	f.startStudyInRealTime(newStudyRequest("study", 10))
 	f.runRound("study", 1)
 
-	f.startStudy(newStudyRequest("opened", 10))
+	f.startStudyInRealTime(newStudyRequest("opened", 10))
 	earlierOpen := &pomonav1.OpenAttemptRequest{Study: "opened", Incarnation: incarnation, RequestId: 1}
 	testutil.Must(f.aggregator.OpenAttempt(f.ctx, earlierOpen))
 

@@ -9,6 +9,7 @@ the same kind, so it found no overlap.
 token that was merged later. So after a merge within an hour of the backup, the copies of all of the person's final tokens must have the last merge.
 A third lost it with merges that only the access log had. All of a person's tokens now count as recently merged if the log has a recent call
 without a receipt, even if another merge has one. A call's records share its time, so an earlier duplicate that a call logs again is not charged for that.
+A model tester showed that a retry has another time, so beside a receipt, a record counts only if the backup has its merge (`TestRetryOfAMergeWithAReceiptMarksNoEarlierDuplicate`).
 
 **Cost.** The duplicate's rounds between the copies count twice: the case now gives 2.778, as for a merge after the backup.
 A duplicate whose merge finished in the hour before the backup is charged although it was denied: with a third token, 1.250 for a true 0.556. A smaller margin

@@ -232,9 +232,7 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 			// No repeated merge will read the duplicate, whose shard may have been captured before the merge.
 			token = token.kept
 		}
-		for len(token.backupState.GetKeptDigest()) > 0 {
-			token = tokensByDigest[patient.Digest(token.backupState.KeptDigest)]
-		}
+		token = token.findBackupKeptToken(tokensByDigest)
 		if token.getDigest() != declared.Digest {
 			shard := state.getShardEvidence(token.getDigest())
 			declared.Digest = token.getDigest()
@@ -282,7 +280,11 @@ func (state *preparation) markLoggedMerges(tokensByDigest map[patient.Digest]*me
 		hasReceipt := !slices.ContainsFunc(tokens, func(token *mergedToken) bool { return !token.hasRecentMerge })
 		for _, token := range tokens {
 			call := mergeCall{token.kept, logged.time.UnixMilli()}
-			hasReceiptByCall[call] = hasReceiptByCall[call] || hasReceipt
+			// A retry has its own time. Unless the backup has its merge, any receipt for the person may be that call's.
+			if hasReceipt || isMergedInBackup(tokens, tokensByDigest) ||
+				!slices.ContainsFunc(token.kept.listPersonTokens(), func(other *mergedToken) bool { return other.hasRecentMerge }) {
+				hasReceiptByCall[call] = hasReceiptByCall[call] || hasReceipt
+			}
 		}
 	}
 	for call, hasReceipt := range hasReceiptByCall {
@@ -292,6 +294,19 @@ func (state *preparation) markLoggedMerges(tokensByDigest map[patient.Digest]*me
 			}
 		}
 	}
+}
+
+// isMergedInBackup reports whether tokens are a pair that has one kept token in the shards' backups.
+func isMergedInBackup(tokens []*mergedToken, tokensByDigest map[patient.Digest]*mergedToken) bool {
+	return len(tokens) == 2 && tokens[0].findBackupKeptToken(tokensByDigest) == tokens[1].findBackupKeptToken(tokensByDigest)
+}
+
+func (token *mergedToken) findBackupKeptToken(tokensByDigest map[patient.Digest]*mergedToken) *mergedToken {
+	kept := token
+	for len(kept.backupState.GetKeptDigest()) > 0 {
+		kept = tokensByDigest[patient.Digest(kept.backupState.KeptDigest)]
+	}
+	return kept
 }
 
 // inspectMergedTokens sets what each token has from its shard. It returns their declarations, except the separate ones

@@ -227,3 +227,21 @@ func TestGapDoesNotChargeADuplicateThatALaterMergeLogsAgain(t *testing.T) {
 		t.Error("the duplicate is charged, although its record has the time of a merge with a receipt")
 	}
 }
+
+func TestRetryOfAMergeWithAReceiptMarksNoEarlierDuplicate(t *testing.T) {
+	formerKeptDigest, duplicateDigest, keptDigest := patient.Digest{1}, patient.Digest{2}, patient.Digest{3}
+	backup := writeSecondVersionMerge(t, &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, formerKeptDigest, duplicateDigest)
+	shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+	state := &preparation{
+		backup: backup, shards: []*shardEvidence{{backup: shard.GetDirectory(), digestsBySlot: map[uint32]patient.Digest{2: keptDigest}}},
+		access:        &accessLog{merges: []loggedMerge{{time.Unix(1, 0), []patient.Index{0, 2}}, {time.Unix(2, 0), []patient.Index{1, 2}}}},
+		mergeReceipts: []receipt.Receipt{{Time: time.Now(), IsMerge: true, Digests: slices.Concat(keptDigest[:], formerKeptDigest[:])}},
+	}
+	restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
+	restored.JoinPersons(&statev1.RecordMerge{KeptDigest: formerKeptDigest[:], DuplicateDigest: duplicateDigest[:]})
+	restored.JoinPersons(&statev1.RecordMerge{KeptDigest: keptDigest[:], DuplicateDigest: formerKeptDigest[:]})
+	testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
+	if state.shards[0].findChargedDuplicates()[duplicateDigest] {
+		t.Error("the earlier duplicate is charged")
+	}
+}

@@ -44,3 +44,18 @@ func TestTimeoutExcludesTheOutageBeforeItsCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRenewalExtendsTheLease(t *testing.T) {
+	const intervalMs = LeaseDurationMs - 1
+	for _, version := range []uint32{2, clusterversion.Third} {
+		group := newTestGroup(t)
+		versioned.WriteVersion(group.store, version)
+		for index := range uint64(4) {
+			group.mustApply(makeRenewal(1, 0))
+			group.mustApply(&statev1.AdvanceClock{NowMs: (index + 1) * intervalMs})
+			if group.leases.Len() != 1 {
+				t.Errorf("at version %d, the lease expired %d ms after renewal %d", version, intervalMs, index+1)
+			}
+		}
+	}
+}

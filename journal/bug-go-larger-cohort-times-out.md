@@ -4,11 +4,11 @@ Found by a model tester. It rehearsed 320 patients and then named 640, who were 
 
 **Cause.** The rehearsed time applied to any number of patients, while each call's timeout shrank.
 
-**Fix.** For a larger sample, the required time grows with each worker's calls or, without `AddGradients`, with the patients. It uses the bound on the
+**Fix.** For a larger sample, the required time grows with the patients, or with each worker's calls if those grow faster. It uses the bound on the
 sample's size, which depends on no record or sampling coin. An attempt that leaves less fails with `ErrTrainerTooSlow`, uncharged.
+A second model tester found that a first version scaled neither the time before `AddGradients` nor a rehearsal of no patients. The latter now sets no time.
 
-**Cost.** Without `AddGradients`, a trainer's fixed setup time is scaled too.
+**Cost.** A trainer's fixed setup time is scaled too, and so are calls that would run in parallel.
 
-**Limit.** Up to twice as many patients can get more workers instead of more calls for each. Their timeouts are then unchanged, but they compete for processors.
-
-**Tests.** `TestMorePatientsThanRehearsedNeedMoreTime` and `TestCallersLoopNeedsTimeInProportionToItsPatients`.
+**Tests.** `TestMorePatientsThanRehearsedNeedMoreTime`, `TestCallersLoopNeedsTimeInProportionToItsPatients`, `TestTimeBeforeAddGradientsIsScaled` and
+`TestEmptyRehearsalAdmitsOnlyAnEmptyCohort`.

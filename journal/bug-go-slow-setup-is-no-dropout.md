@@ -5,5 +5,7 @@ Found by a model tester. It dropped out of all 15 rounds, and `Run` returned nil
 **Cause.** Every `ErrTrainerTooSlow` was attributed to a short window.
 
 **Fix.** It counts as lateness, which is excused only if the window was short when the trainer started.
+A second model tester found that this ended a trainer that kept its declared time. `AddGradients` requires all of that time again, because the calls'
+share of it is unknown. A trainer that has not exceeded its declared time is therefore excused too.
 
 **Test.** `TestSlowSetupIsADropoutOnlyInASufficientWindow`.

@@ -5,7 +5,9 @@ Found by a model tester. Three failures of `Update.Train` used 82% of the allowa
 **Cause.** Only `ContributeUpdate` and `ContributeEvaluation` released an unsealed update's hold.
 
 **Fix.** A `Study` also releases that of its last `Join` when it returns a later attempt, ends or is closed. The update can then not be sealed.
+A second model tester found that another study can settle the hold before that, so a failed `Train` or `Evaluate` releases it at once.
 
-**Limit.** A process that exits before that keeps the cost, because the account's file does not record whether an update was masked.
+**Open.** The cost remains if the process exits first, or if the caller just stops and another study settles the hold. The account's file does not record
+whether an update was masked. A second durable record before masking is untried. No spend is understated.
 
-**Test.** `TestStrictAccountDoesNotPayForStagedDropout`.
+**Tests.** `TestStrictAccountDoesNotPayForStagedDropout` and `TestFailedTrainReleasesAStrictHold`. `TestStrictAccountDoesNotPayForExitBeforeSeal` is expected to fail.

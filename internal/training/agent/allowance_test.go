@@ -110,3 +110,40 @@ func TestStrictAccountDoesNotPayForStagedDropout(t *testing.T) {
 		t.Error("Close released the hold of a sealed update")
 	}
 }
+
+// hasHoldAfterJoin reports whether a strict account still holds a patient's allowance after Join and then runStage.
+func hasHoldAfterJoin(t *testing.T, runStage func(*Update)) bool {
+	fixture := newFixture(t, 1)
+	fixture.Ledger = policyLedger{}
+	agent := fixture.newAgent("a")
+	mustSucceed(t, agent.openAccount(Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}))
+	update := testutil.Must(fixture.joinAttempt(agent, 2))
+	runStage(update)
+	return len(testutil.Must(update.attempt.omitExhaustedPatients(t.Context(), []patient.Index{2}))) == 0
+}
+
+func TestFailedTrainReleasesAStrictHold(t *testing.T) {
+	trainer := func(context.Context, *model.Model, *Update) error { return context.Canceled }
+	if hasHoldAfterJoin(t, func(update *Update) { expectError(t, update.Train(t.Context(), nil, trainer), "canceled") }) {
+		t.Error("the account has the hold after Train failed")
+	}
+}
+
+// This test shows an open bug, and is expected to fail: the account's file does not record whether an update was masked.
+func TestStrictAccountDoesNotPayForExitBeforeSeal(t *testing.T) {
+	fixture, options := newFixture(t, 1), Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}
+	fixture.Ledger = policyLedger{}
+	var admitted []patient.Index
+	for range 2 {
+		agent := fixture.newAgent("a")
+		mustSucceed(t, agent.openAccount(options))
+		admitted = testutil.Must(fixture.joinAttempt(agent, 2)).GetAdmittedPatients()
+		agent.Close()
+		fixture.announcement.Attempt.Round++
+		fixture.announcement.Model.Version++
+	}
+	if len(admitted) > 0 {
+		t.Fatal("the second agent admitted the patient: make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the first agent's unmasked update has used the allowance")
+}

@@ -353,17 +353,20 @@ func TestSlowSetupIsADropoutOnlyInASufficientWindow(t *testing.T) {
 	fixture := newFixture(t, 1)
 	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a")))
 	update.attempt.trainingTime, update.attempt.patientCallTime = 1500*time.Millisecond, 1500*time.Millisecond
-	for window, expectedCount := range map[time.Duration]int{time.Second: 0, 2 * time.Second: 1} {
-		update.attempt.trainer = &trainerState{}
+	for _, testCase := range []struct {
+		window                             time.Duration
+		rehearsedSampleSize, expectedCount int
+	}{{time.Second, 1, 0}, {2 * time.Second, 1, 1}, {2 * time.Second, 0, 0}} {
+		update.attempt.trainer, update.attempt.rehearsedSampleSize = &trainerState{}, testCase.rehearsedSampleSize
 		synctest.Test(t, func(t *testing.T) {
-			update.trainingDeadline = time.Now().Add(window)
+			update.trainingDeadline = time.Now().Add(testCase.window)
 			expectError(t, update.Train(t.Context(), nil, func(ctx context.Context, _ *model.Model, update *Update) error {
 				time.Sleep(900 * time.Millisecond)
 				return newConstantTrainer(makeGradient(1), nil)(ctx, nil, update)
 			}), ErrTrainerTooSlow.Error())
 		})
-		if count := update.attempt.trainer.failures.dropoutCount; count != expectedCount {
-			t.Errorf("window %v: dropoutCount is %d, expected %d", window, count, expectedCount)
+		if count := update.attempt.trainer.failures.dropoutCount; count != testCase.expectedCount {
+			t.Errorf("%+v: dropoutCount is %d", testCase, count)
 		}
 	}
 }

@@ -136,6 +136,8 @@ func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patient
 		return fmt.Errorf("rehearsal: %w", err)
 	case update.countFiniteGradients() < sampleSize:
 		return update.explainMissingResults()
+	case sampleSize == 0:
+		return nil // No patient was timed, so there is no timing to store.
 	}
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
@@ -145,23 +147,17 @@ func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patient
 }
 
 // scaleTiming returns attempt with the timing for sampleSize patients, if that exceeds the rehearsal's. sampleSize must not depend
-// on the sample. The time of AddGradients grows with the calls of each worker, and that of any other trainer with the patients.
+// on the sample. The time grows with the patients, or with the calls of each worker if those grow faster.
 func (attempt *Attempt) scaleTiming(sampleSize int) *Attempt {
 	if attempt.rehearsedSampleSize == 0 || sampleSize <= attempt.rehearsedSampleSize {
 		return attempt
 	}
-	scaleDuration := func(duration time.Duration, count, rehearsedCount int) time.Duration {
-		return time.Duration(min(float64(duration)*float64(count)/float64(rehearsedCount), 1<<62))
-	}
-	scaled := *attempt
-	if attempt.patientCallTime == 0 {
-		scaled.trainingTime = scaleDuration(attempt.trainingTime, sampleSize, attempt.rehearsedSampleSize)
-		return &scaled
-	}
 	_, callCount := planWorkers(sampleSize, runtime.GOMAXPROCS(0))
 	_, rehearsedCallCount := planWorkers(attempt.rehearsedSampleSize, runtime.GOMAXPROCS(0))
-	scaled.patientCallTime = scaleDuration(attempt.patientCallTime, callCount, rehearsedCallCount)
-	scaled.trainingTime += scaled.patientCallTime - attempt.patientCallTime
+	factor := max(float64(sampleSize)/float64(attempt.rehearsedSampleSize), float64(callCount)/float64(rehearsedCallCount))
+	scaleDuration := func(duration time.Duration) time.Duration { return time.Duration(min(float64(duration)*factor, 1<<62)) }
+	scaled := *attempt
+	scaled.trainingTime, scaled.patientCallTime = scaleDuration(attempt.trainingTime), scaleDuration(attempt.patientCallTime)
 	return &scaled
 }
 

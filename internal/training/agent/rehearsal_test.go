@@ -71,7 +71,7 @@ func newRehearsedAttempt(t *testing.T, samplingRate float64, patientCount int, r
 	fixture := newFixture(t, samplingRate)
 	fixture.uploadWindow = time.Hour
 	fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.UploadTimeout = durationpb.New(time.Hour) })
-	study := fixture.openStudy()
+	study := testutil.Must(fixture.newAgent("a").OpenStudy(t.Context(), testStudyName, fixture.spec.Hash))
 	synctest.Test(t, func(t *testing.T) { mustSucceed(t, study.RehearseTraining(t.Context(), patientCount, rehearsal)) })
 	return testutil.Must(study.AwaitAttempt(t.Context()))
 }
@@ -80,8 +80,10 @@ func TestMorePatientsThanRehearsedNeedMoreTime(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	trainer := newSleepingTrainer(20*time.Minute, nil)
 	for _, samplingRate := range []float64{1, 0.9} {
-		attempt := newRehearsedAttempt(t, samplingRate, 2, trainer)
-		for patientCount, expectedErr := range map[int]error{minWorkerCount: nil, 3 * minWorkerCount: ErrTrainerTooSlow} {
+		attempt := newRehearsedAttempt(t, samplingRate, minWorkerCount, trainer)
+		for patientCount, expectedErr := range map[int]error{
+			minWorkerCount: nil, 2*minWorkerCount - 1: ErrTrainerTooSlow, 3 * minWorkerCount: ErrTrainerTooSlow,
+		} {
 			update, err := attempt.Join(t.Context(), listEvenPatients(patientCount))
 			if err == nil {
 				err = newConstantTrainer(makeGradient(1), nil)(t.Context(), nil, update)
@@ -150,4 +152,20 @@ func TestConcurrentStudiesOmitNoChargedPatient(t *testing.T) {
 		t.Fatal("no charged patient was omitted: make this the expected result and delete the known issue")
 	}
 	t.Skipf("expected failure: %d charged patients were late, because the trainers share one connection", omittedCount)
+}
+
+func TestTimeBeforeAddGradientsIsScaled(t *testing.T) {
+	attempt := newRehearsedAttempt(t, 0.9, 1, func(ctx context.Context, _ *model.Model, update *Update) error {
+		time.Sleep(15 * time.Minute)
+		return newSleepingTrainer(time.Second, nil)(ctx, nil, update)
+	})
+	_, err := attempt.Join(t.Context(), listEvenPatients(3))
+	expectError(t, err, ErrTrainerTooSlow.Error())
+}
+
+func TestEmptyRehearsalAdmitsOnlyAnEmptyCohort(t *testing.T) {
+	trainer := newConstantTrainer(makeGradient(1), nil)
+	attempt := newRehearsedAttempt(t, 1, 0, trainer)
+	mustSucceed(t, attempt.ContributeUpdate(t.Context(), nil, trainer))
+	expectError(t, attempt.ContributeUpdate(t.Context(), listEvenPatients(1), trainer), ErrRehearsalRequired.Error())
 }

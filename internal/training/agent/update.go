@@ -229,10 +229,17 @@ func (update *Update) runTrainer(ctx context.Context, model *model.Model, traine
 	defer cancel()
 	if !update.isSampleSecret {
 		isWindowShort := time.Until(update.trainingDeadline) < update.attempt.computeSufficientWindow()
+		startTime := time.Now()
 		err := trainer(trainerCtx, model, update)
 		isLate := !time.Now().Before(update.trainingDeadline) || errors.Is(err, ErrTrainerTooSlow)
-		if ctx.Err() == nil && (!isLate || !isWindowShort) {
+		// AddGradients requires all of a declared time, of which the trainer may already have used any part.
+		isWithinDeclaredTime := errors.Is(err, ErrTrainerTooSlow) && update.attempt.rehearsedSampleSize == 0 &&
+			time.Since(startTime) <= update.attempt.trainingTime
+		if ctx.Err() == nil && !isWithinDeclaredTime && (!isLate || !isWindowShort) {
 			update.attempt.trainer.failures.recordTrainerResult(cmp.Or(err, trainerCtx.Err()))
+		}
+		if err != nil && update.attempt.agent.isAccountStrict {
+			update.discardUnsealed()
 		}
 		return update.attempt.wrapError("train", err)
 	}

@@ -1,7 +1,7 @@
 """Rows that run separately must give the loss of the same rows in one padded call."""
 
 import random
-from collections import OrderedDict, namedtuple
+from collections import OrderedDict, UserDict, namedtuple
 from types import SimpleNamespace
 
 import numpy as np
@@ -419,3 +419,15 @@ def test_output_dictionary_with_attribute_access_is_accepted():
     actual = LocalTrainer(model, items, OWNERS, compute_weighted_loss, example_item=items[0]).run_round()
     expected = sum_clipped_gradients(model, compute_losses(model, items, OWNERS, compute_weighted_loss))
     assert actual == pytest.approx(expected, abs=1e-4)
+
+
+@pytest.mark.xfail(reason="tree_flatten treats an unregistered mapping as a leaf", raises=AssertionError, strict=True)
+def test_rows_in_a_custom_mapping_are_concatenated():
+    check_gradient(lambda _, logits, __: UserDict(logits=logits), compute_weighted_loss)
+
+
+@pytest.mark.xfail(reason="tree_flatten treats an unregistered mapping as a leaf", raises=TypeError, strict=True)
+def test_item_with_a_custom_mapping_is_accepted():
+    model = VisitModel(lambda _, logits, __: {"logits": logits})
+    items = [(inputs, UserDict(labels=label)) for inputs, label in create_datasets()[1]]
+    LocalTrainer(model, items, OWNERS, lambda x, y: compute_weighted_loss(x, y["labels"]), example_item=items[0])

@@ -176,9 +176,9 @@ func newHeader(fields []string, delimiter byte, options Options) (*header, error
 	if count := len(found.recordIndexes); count > maxRecordColumnCount {
 		return nil, fmt.Errorf("%d columns identify a record, expected at most %d", count, maxRecordColumnCount)
 	}
-	// Delimiters at the end of the header add no column.
-	for getColumnLabel(fields[len(found.names)-1]) == "" {
-		found.names = found.names[:len(found.names)-1]
+	// Delimiters at the end of the header add no column. Of the symbols, only "#" and "%" name one: others may encode a blank cell.
+	for last := len(names) - 1; names[last] == "" && !strings.ContainsAny(fields[last], "#%"); last-- {
+		found.names = names[:last]
 	}
 	return found, nil
 }
@@ -189,7 +189,7 @@ func (header *header) describeColumn(index int) string {
 
 // getColumnLabel returns the normalized name, or the symbols of a name such as "#" that has no letter or digit.
 func getColumnLabel(name string) string {
-	return cmp.Or(normalizeName(name), strings.TrimSpace(name))
+	return cmp.Or(normalizeName(name), unwrapCell(name))
 }
 
 // describeIgnoreRemedy accounts for the command line, which refuses a flag value that is blank or starts with "--".

@@ -140,3 +140,11 @@ func TestIgnoredSymbolExemptsOnlyItsOwnColumn(t *testing.T) {
 		t.Errorf("error %v, expected a refusal of the spend in column 2", err)
 	}
 }
+
+func TestBlankLastHeaderCellHidesNoDecimalComma(t *testing.T) {
+	for _, cell := range []string{"", `=""`, "''", "\x1a", "\u200b"} {
+		if rows, err := readRows(expandTokens("token,prior_spend,"+cell+"\n$A,0,5\n"), hexOptions); err == nil {
+			t.Errorf("header cell %q: rows are %+v, expected a refusal of the surplus cell", cell, rows)
+		}
+	}
+}

@@ -6,12 +6,13 @@ The ledger refused each repetition. A restore from a later backup applied all th
 **Cause.** A receipt precedes its call, and a refusal deleted only that of its own call.
 
 **Fix.** The receipt of an unanswered stop or `WithdrawConsent` is renamed after the caller and the request, and a refusal of the same call deletes it. A confirmed call's
-receipt never has that name. A role that may not withdraw writes none. A second model tester showed that a node without a quorum kept its copy of a failed stop, which it now omits.
+receipt never has that name. A role that may not withdraw writes none. A second model tester showed that a node without a quorum kept its copy of a failed stop. A third showed that omitting every such copy revived a study whose interrupted stop had committed.
+A node now omits it only if it never proposed the stop.
 
 **Unchanged.** A restore still applies an interrupted call that was never repeated, or whose process was killed. It may have taken effect, and a killed process leaves
 the same receipt as a confirmed call.
 
-**Open.** A node keeps the receipt of a failed call of the API or an earlier release, which is that call's only record. Another node may refuse the repetition, so a fix needs
+**Open.** A node keeps the receipt of a failed withdrawal of the API or an earlier release, which is that call's only record. Another node may refuse the repetition, so a fix needs
 receipts of refusals, and an order between two nodes' receipts. That was not tried.
 
-**Tests.** `TestRejectionDeletesOnlyTheReceiptOfTheSameUnansweredCall` and `TestNodeCopiesOnlyASuccessfulStop`. `TestRefusalCancelsTheReceiptOfAFailedAPIWithdrawal` is expected to fail.
+**Tests.** `TestRejectionDeletesOnlyTheReceiptOfTheSameUnansweredCall`, `TestStopThatWasNotProposedHasNoReceipt` and `TestNodeCopiesAStopThatMayHaveCommitted`. `TestRefusalCancelsTheReceiptOfAFailedAPIWithdrawal` is expected to fail.

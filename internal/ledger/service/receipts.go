@@ -77,7 +77,7 @@ func NewReceiptInterceptor(
 				}
 			}
 			// The caller deletes its receipt of a failed call if the ledger rejects the retry, and could not delete a copy.
-			if !isNeeded || err != nil && (isCopy || keepsOwnReceipt && content.Details.StoppedStudy != "") {
+			if !isNeeded || isCopy && err != nil {
 				return response, err
 			}
 			content.DeploymentID = deploymentID
@@ -132,6 +132,11 @@ func isAlwaysRecorded(request any) bool {
 	}
 }
 
+// unproposedChangeError wraps the error of a SetStudyState that failed before its proposal, and so has had no effect.
+type unproposedChangeError struct{ error }
+
+func (err unproposedChangeError) Unwrap() error { return err.error }
+
 // buildReceipt takes a nil result for a call that failed with callErr.
 func buildReceipt(
 	request, result any, callErr error, caller identity.Principal, policies *policycache.Cache,
@@ -156,7 +161,8 @@ func buildReceipt(
 		content.Details.IsUnsent = content.Details.IsUnverified
 		return content, true
 	case *pomonav1.SetStudyStateRequest:
-		return receipt.NewStop(request.Study, caller), request.State == pomonav1.StudyState_STUDY_STATE_STOPPED
+		isProposed := !errors.As(callErr, new(unproposedChangeError))
+		return receipt.NewStop(request.Study, caller), isProposed && request.State == pomonav1.StudyState_STUDY_STATE_STOPPED
 	case *pomonav1.UpdateNodesRequest:
 		return receipt.NewNodeAddition(request, callErr)
 	case *pomonav1.UpdatePolicyRequest:

@@ -20,3 +20,11 @@ func TestRefusalCancelsTheReceiptOfAFailedAPIWithdrawal(t *testing.T) {
 	}
 	t.Skip("expected failure: the node stores the failed attempt, and not its refusal")
 }
+
+func TestStopThatWasNotProposedHasNoReceipt(t *testing.T) {
+	request := &pomonav1.SetStudyStateRequest{Study: "heart", State: pomonav1.StudyState_STUDY_STATE_STOPPED}
+	callErr := unproposedChangeError{apierror.New(apierror.Unavailable, "no leader")}
+	if _, isNeeded := buildReceipt(request, nil, callErr, identity.Principal{}, nil); isNeeded {
+		t.Error("isNeeded is true, expected false")
+	}
+}

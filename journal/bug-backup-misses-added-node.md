@@ -4,8 +4,8 @@ Found by a model tester. After `node replace`, `backup create` failed while its 
 
 **Cause.** It took the nodes from the local `placement.cache`, or else from the configuration.
 
-**Fix.** If none of those exports a group, it asks them for the other members.
+**Fix.** If none of those exports a group, it asks them for the other members, and, as a second model tester's case needed, for new addresses.
 
 **Cost.** Each further pass takes up to 2 s longer for each silent node.
 
-**Test.** `TestBackupFindsLeadersThatItsConfigurationLacks`.
+**Tests.** `TestBackupFindsLeadersThatItsConfigurationLacks` and `TestBackupFindsTheNewAddressOfANode`.

@@ -15,12 +15,13 @@ import (
 
 const placementTimeout = 2 * time.Second
 
-// DiscoverNodes returns known, and then the other members that those nodes list. It skips a node that does not answer.
+// DiscoverNodes returns known, and then the other members and addresses that those nodes list. It skips a node that does not answer.
 func (client Client) DiscoverNodes(ctx context.Context, known []*pomonav1.LedgerNode) []*pomonav1.LedgerNode {
 	nodes := slices.Clone(known)
 	for _, node := range known {
 		for _, listed := range client.fetchNodes(ctx, node) {
-			if listed.State != placement.Removed && !slices.ContainsFunc(nodes, func(other *pomonav1.LedgerNode) bool { return other.Id == listed.Id }) {
+			isKnown := slices.ContainsFunc(nodes, func(other *pomonav1.LedgerNode) bool { return other.Id == listed.Id && other.Address == listed.Address })
+			if listed.State != placement.Removed && !isKnown {
 				nodes = append(nodes, listed)
 			}
 		}

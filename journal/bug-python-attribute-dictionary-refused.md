@@ -6,7 +6,10 @@ Found by a model tester, as a regression of c4bc547. `train_model` raised `KeyEr
 
 **Fix.** It reads that only of a tensor (`test_output_dictionary_with_attribute_access_is_accepted`).
 
-**Open.** A second model tester found that such an output, like any mapping that PyTorch's `tree_flatten` does not know, is not joined over rows of varying shape.
-With class weights, a step of norm 88 was wrong by 204, with a warning. An item that has such a mapping is refused before joining.
-Splitting it by key is untried. Rebuilding it needs its constructor's signature and its other attributes, and the search for used placeholders would not enter it.
-`test_rows_in_a_custom_mapping_are_concatenated` and `test_item_with_a_custom_mapping_is_accepted` are expected to fail.
+A second model tester found that such an output, like any mapping that PyTorch's `tree_flatten` does not know, was not joined over rows of varying shape.
+With class weights, a step of norm 88 was wrong by 204, with a warning. A flat subclass of `dict` or `UserDict` is now joined by key, if it has no other attribute
+and its constructor stores the joined entries unchanged (`test_rows_in_a_custom_mapping_are_concatenated`).
+
+**Open.** Any other mapping still splits the loss. It cannot be refused, because no item's shape is read before joining. An item that has a custom mapping is refused.
+Registering these types with `tree_flatten`, which would affect the caller's whole process, is untried.
+`test_unused_ragged_value_in_a_custom_mapping_is_ignored` and `test_item_with_a_custom_mapping_is_accepted` are expected to fail.

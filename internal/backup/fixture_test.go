@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -270,7 +271,16 @@ func (cluster *fixture) startTraining() (cohort []client.Token) {
 		agent := testutil.Must(client.NewAgent(agentConfig))
 		running.Go(func() {
 			defer agent.Close()
-			if err := agent.Run(t.Context(), approval, patients, trainModel, client.WithRehearsal(trainModel)); t.Context().Err() == nil {
+			runAgent := func() error {
+				return agent.Run(t.Context(), approval, patients, trainModel, client.WithRehearsal(trainModel))
+			}
+			// A rehearsal precedes the first join, and times out if one call waits 0.5 s for a processor.
+			err := runAgent()
+			for errors.Is(err, client.ErrTrainerTooSlow) && strings.HasPrefix(err.Error(), "check the trainer") {
+				t.Logf("the agent of %s repeats its rehearsal: %v", hospital, err)
+				err = runAgent()
+			}
+			if t.Context().Err() == nil {
 				t.Errorf("the agent of %s returned %v, expected it to run until the test ends", hospital, err)
 			}
 		})

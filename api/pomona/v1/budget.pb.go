@@ -1105,8 +1105,8 @@ type MergeSummary struct {
 	// What the releases that included several of the tokens cost beyond their
 	// charges, unless overlap_unbounded is set.
 	OverlapUnits uint64 `protobuf:"varint,6,opt,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
-	// Such a release may have been a sampled direct transaction, whose cost has no
-	// known bound. The person is exhausted.
+	// Such a release may have been a sampled direct transaction, or a sampled round
+	// that a restore charged. Its cost has no known bound, so the person is exhausted.
 	OverlapUnbounded bool `protobuf:"varint,7,opt,name=overlap_unbounded,json=overlapUnbounded,proto3" json:"overlap_unbounded,omitempty"`
 	// The part of the capacity that a duplicate's stricter policy does not allow.
 	WithheldUnits uint64 `protobuf:"varint,8,opt,name=withheld_units,json=withheldUnits,proto3" json:"withheld_units,omitempty"`

@@ -7,4 +7,6 @@ Found by a model tester. For a blank header below a spend title, the error sugge
 **Fix.** A name without letters or digits is shown and compared by its symbols. For a blank name, or one that starts with `--`, the error says to name the column first.
 Counting any symbol as a last column's name let `=""` hide a decimal comma, as another model tester found, so only `#` and `%` count there.
 
+**What remains.** A last column such as `№` is still refused. `TestLastColumnMayBeNamedByAnySymbol` is expected to fail.
+
 **Tests.** `TestRemediesForAColumnWithoutLettersAreAccepted`, `TestBlankLastHeaderCellHidesNoDecimalComma` and `TestIgnoredSymbolExemptsOnlyItsOwnColumn`.

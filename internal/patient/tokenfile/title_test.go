@@ -148,3 +148,11 @@ func TestBlankLastHeaderCellHidesNoDecimalComma(t *testing.T) {
 		}
 	}
 }
+
+// This test shows an open bug, and is expected to fail: a header cell without letters or digits may encode a blank one.
+func TestLastColumnMayBeNamedByAnySymbol(t *testing.T) {
+	if _, err := readRows(expandTokens("token,№\n$A,1\n"), hexOptions); err == nil {
+		t.Fatal("the file is accepted: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the row is refused for a surplus cell")
+}

@@ -455,3 +455,24 @@ def test_item_with_a_custom_mapping_is_accepted():
     model = VisitModel(lambda _, logits, __: {"logits": logits})
     items = [(inputs, UserDict(labels=label)) for inputs, label in create_datasets()[1]]
     LocalTrainer(model, items, OWNERS, lambda x, y: compute_weighted_loss(x, y["labels"]), example_item=items[0])
+
+
+@pytest.mark.parametrize(
+    "is_padded",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="the mapping is not rebuilt", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_evaluation_omits_unlabeled_rows_of_a_custom_mapping(is_padded):
+    def compute_row_losses(outputs, labels):
+        return functional.cross_entropy(outputs["logits"], labels, reduction="none")
+
+    model, (items, padded) = VisitModel(lambda _, x, __: UserDict(logits=x)), create_datasets((0, -100, 1, 0, 1, 0))
+    options = {"task": "multiclass", "example_item": padded[0], "vectorize": False}
+    rows = LocalTrainer(model, padded if is_padded else items, OWNERS, compute_row_losses, **options).run_round()
+    expected = list(compute_losses(model, padded, OWNERS, lambda x, y: functional.cross_entropy(x["logits"], y)))
+    assert set(rows["patient"]) == set(OWNERS)
+    assert rows["loss"] == pytest.approx([expected[patient].item() for patient in rows["patient"]], abs=1e-5)

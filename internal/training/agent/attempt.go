@@ -238,7 +238,7 @@ func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index
 	if err != nil {
 		return attempt.joinRoster(ctx, sortPatients(patients))
 	}
-	if attempt.trainingTime == 0 {
+	if !attempt.isPatientTimeKnown() {
 		if err := CheckDefaultTrainingTime(attempt.feed.spec.StudySpec, len(patients)); err != nil {
 			return nil, err
 		}

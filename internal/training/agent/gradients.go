@@ -83,7 +83,7 @@ func addEachPatient[Result any](
 ) error {
 	// Only a rehearsal can refuse, uncharged, a computeResult that fails for everybody: the count of failures depends on
 	// records. With a secret sample it is too late to refuse, and the update of a rehearsal has no session.
-	if update.attempt.trainingTime == 0 && !update.isSampleSecret && update.session != nil && len(update.admitted) > 0 {
+	if !update.attempt.isPatientTimeKnown() && !update.isSampleSecret && update.session != nil && len(update.admitted) > 0 {
 		return fmt.Errorf("the patients would be charged even if the call for each one failed: %w", ErrRehearsalRequired)
 	}
 	startTime, timeLeft := time.Now(), time.Until(update.trainingDeadline)

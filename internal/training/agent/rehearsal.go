@@ -136,8 +136,6 @@ func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patient
 		return fmt.Errorf("rehearsal: %w", err)
 	case update.countFiniteGradients() < sampleSize:
 		return update.explainMissingResults()
-	case sampleSize == 0:
-		return nil // No patient was timed, so there is no timing to store.
 	}
 	update.mutex.Lock()
 	defer update.mutex.Unlock()

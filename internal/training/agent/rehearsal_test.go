@@ -169,3 +169,32 @@ func TestEmptyRehearsalAdmitsOnlyAnEmptyCohort(t *testing.T) {
 	mustSucceed(t, attempt.ContributeUpdate(t.Context(), nil, trainer))
 	expectError(t, attempt.ContributeUpdate(t.Context(), listEvenPatients(1), trainer), ErrRehearsalRequired.Error())
 }
+
+func TestEmptyRehearsalKeepsItsSetupTime(t *testing.T) {
+	attempt := newRehearsedAttempt(t, 0.9, 0, func(context.Context, *model.Model, *Update) error {
+		time.Sleep(20 * time.Minute)
+		return nil
+	})
+	update := testutil.Must(attempt.Join(t.Context(), listEvenPatients(1)))
+	update.trainingDeadline = time.Now().Add(10 * time.Minute)
+	expectError(t, update.checkTrainingWindow(update.attempt.trainingTime), ErrTrainerTooSlow.Error())
+}
+
+// This test shows an open bug, and is expected to fail: AddGradients requires all of the declared time, also after the trainer's setup.
+func TestDeclaredTimeIncludesTheSetup(t *testing.T) {
+	fixture := newFixture(t, 1)
+	study := fixture.openStudy()
+	mustSucceed(t, study.SetTrainingTime(time.Second))
+	update := testutil.Must(testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), listEvenPatients(1)))
+	synctest.Test(t, func(t *testing.T) {
+		update.trainingDeadline = time.Now().Add(2 * time.Second)
+		err := update.Train(t.Context(), nil, func(ctx context.Context, _ *model.Model, update *Update) error {
+			time.Sleep(900 * time.Millisecond)
+			return newConstantTrainer(makeGradient(1), nil)(ctx, nil, update)
+		})
+		if !errors.Is(err, ErrTrainerTooSlow) {
+			t.Fatalf("Train returned %v: if that is nil, make it the expected result and delete the known issue", err)
+		}
+	})
+	t.Skip("expected failure: a trainer that keeps its declared time is refused")
+}

@@ -23,6 +23,11 @@ type trainerTiming struct {
 	rehearsedSampleSize int
 }
 
+// isPatientTimeKnown is false without a timing, and after a rehearsal of no patients, which measures only the setup.
+func (timing trainerTiming) isPatientTimeKnown() bool {
+	return timing.rehearsedSampleSize > 0 || timing.patientCallTime > 0
+}
+
 func (study *Study) selectTrainer(isEvaluation bool) *trainerState {
 	if isEvaluation {
 		return &study.evaluator

@@ -6,7 +6,8 @@ Found by a model tester. It rehearsed 320 patients and then named 640, who were 
 
 **Fix.** For a larger sample, the required time grows with the patients, or with each worker's calls if those grow faster. It uses the bound on the
 sample's size, which depends on no record or sampling coin. An attempt that leaves less fails with `ErrTrainerTooSlow`, uncharged.
-A second model tester found that a first version scaled neither the time before `AddGradients` nor a rehearsal of no patients. The latter now sets no time.
+A second model tester found that a first version scaled neither the time before `AddGradients` nor a rehearsal of no patients. The latter now sets only a lower bound,
+which a third tester found missing (`TestEmptyRehearsalKeepsItsSetupTime`).
 
 **Cost.** A trainer's fixed setup time is scaled too, and so are calls that would run in parallel.
 

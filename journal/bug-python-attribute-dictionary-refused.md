@@ -13,3 +13,7 @@ and its constructor stores the joined entries unchanged (`test_rows_in_a_custom_
 **Open.** Any other mapping still splits the loss. It cannot be refused, because no item's shape is read before joining. An item that has a custom mapping is refused.
 Registering these types with `tree_flatten`, which would affect the caller's whole process, is untried.
 `test_unused_ragged_value_in_a_custom_mapping_is_ignored` and `test_item_with_a_custom_mapping_is_accepted` are expected to fail.
+
+**Evaluation.** A third tester found that the join made a loss count unlabeled rows: 0.487 instead of 0.755. Such a patient's rows again reach the loss function one at a time.
+With rows of one shape that error is older and remains open, and the mapping is not copied before the loss function can modify it. Rebuilding it with the labeled rows is untried.
+`test_evaluation_omits_unlabeled_rows_of_a_custom_mapping` is expected to fail for padded rows.

@@ -11,4 +11,5 @@ Below that they fail only if their context ends, which counts as a caller that s
 **Open.** The cost remains if the process exits first, or if the caller just stops and another study settles the hold. The account's file does not record
 whether an update was masked. A second durable record before masking is untried. No spend is understated.
 
-**Tests.** `TestStrictAccountDoesNotPayForStagedDropout` and `TestFailedTrainReleasesAStrictHold`. `TestStrictAccountDoesNotPayForExitBeforeSeal` is expected to fail.
+**Tests.** `TestStrictAccountDoesNotPayForStagedDropout` and `TestFailedTrainReleasesAStrictHold`. `TestStrictAccountDoesNotPayForExitBeforeSeal` and
+`TestCanceledSampledTrainReleasesAStrictHold` are expected to fail.

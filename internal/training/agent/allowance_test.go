@@ -112,8 +112,8 @@ func TestStrictAccountDoesNotPayForStagedDropout(t *testing.T) {
 }
 
 // hasHoldAfterJoin reports whether a strict account still holds a patient's allowance after Join and then runStage.
-func hasHoldAfterJoin(t *testing.T, runStage func(*Update)) bool {
-	fixture := newFixture(t, 1)
+func hasHoldAfterJoin(t *testing.T, samplingRate float64, runStage func(*Update)) bool {
+	fixture := newFixture(t, samplingRate)
 	fixture.Ledger = policyLedger{}
 	agent := fixture.newAgent("a")
 	mustSucceed(t, agent.openAccount(Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}))
@@ -124,7 +124,7 @@ func hasHoldAfterJoin(t *testing.T, runStage func(*Update)) bool {
 
 func TestFailedTrainReleasesAStrictHold(t *testing.T) {
 	trainer := func(context.Context, *model.Model, *Update) error { return context.Canceled }
-	if hasHoldAfterJoin(t, func(update *Update) { expectError(t, update.Train(t.Context(), nil, trainer), "canceled") }) {
+	if hasHoldAfterJoin(t, 1, func(update *Update) { expectError(t, update.Train(t.Context(), nil, trainer), "canceled") }) {
 		t.Error("the account has the hold after Train failed")
 	}
 }
@@ -146,4 +146,14 @@ func TestStrictAccountDoesNotPayForExitBeforeSeal(t *testing.T) {
 		t.Fatal("the second agent admitted the patient: make this the expected result and delete the known issue")
 	}
 	t.Skip("expected failure: the first agent's unmasked update has used the allowance")
+}
+
+// This test shows an open bug, and is expected to fail: with a secret sample, runTrainer does not discard the update.
+func TestCanceledSampledTrainReleasesAStrictHold(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if !hasHoldAfterJoin(t, 0.99, func(update *Update) { expectError(t, update.Train(ctx, nil, awaitDeadline), "canceled") }) {
+		t.Fatal("the hold was released: make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the account has the hold after Train was canceled")
 }

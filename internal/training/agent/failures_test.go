@@ -354,14 +354,19 @@ func TestSlowSetupIsADropoutOnlyInASufficientWindow(t *testing.T) {
 	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a")))
 	update.attempt.trainingTime, update.attempt.patientCallTime = 1500*time.Millisecond, 1500*time.Millisecond
 	for _, testCase := range []struct {
-		window                             time.Duration
+		window, setupTime                  time.Duration
 		rehearsedSampleSize, expectedCount int
-	}{{time.Second, 1, 0}, {2 * time.Second, 1, 1}, {2 * time.Second, 0, 0}} {
+	}{
+		{time.Second, 900 * time.Millisecond, 1, 0},
+		{2 * time.Second, 900 * time.Millisecond, 1, 1},
+		{2 * time.Second, 900 * time.Millisecond, 0, 0},
+		{2 * time.Second, 1600 * time.Millisecond, 0, 1},
+	} {
 		update.attempt.trainer, update.attempt.rehearsedSampleSize = &trainerState{}, testCase.rehearsedSampleSize
 		synctest.Test(t, func(t *testing.T) {
 			update.trainingDeadline = time.Now().Add(testCase.window)
 			expectError(t, update.Train(t.Context(), nil, func(ctx context.Context, _ *model.Model, update *Update) error {
-				time.Sleep(900 * time.Millisecond)
+				time.Sleep(testCase.setupTime)
 				return newConstantTrainer(makeGradient(1), nil)(ctx, nil, update)
 			}), ErrTrainerTooSlow.Error())
 		})

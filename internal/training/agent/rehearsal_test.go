@@ -82,7 +82,7 @@ func TestMorePatientsThanRehearsedNeedMoreTime(t *testing.T) {
 	for _, samplingRate := range []float64{1, 0.9} {
 		attempt := newRehearsedAttempt(t, samplingRate, minWorkerCount, trainer)
 		for patientCount, expectedErr := range map[int]error{
-			minWorkerCount: nil, 2*minWorkerCount - 1: ErrTrainerTooSlow, 3 * minWorkerCount: ErrTrainerTooSlow,
+			minWorkerCount: nil, minWorkerCount + 1: nil, 2*minWorkerCount - 1: ErrTrainerTooSlow, 3 * minWorkerCount: ErrTrainerTooSlow,
 		} {
 			update, err := attempt.Join(t.Context(), listEvenPatients(patientCount))
 			if err == nil {

@@ -4,6 +4,6 @@ Found in a test run at a load average of 90. With four copies of the tests on fo
 
 **Cause.** The fixture's agents rehearsed their trainer. A call that waited 0.5 s for a processor failed the rehearsal, so that agent returned. No comparison of budgets failed.
 
-**Fix.** The fixture repeats a rehearsal that timed out, which precedes every round. Any other return of an agent still fails the test.
+**Fix.** The fixture repeats a rehearsal that timed out, up to three times, and waits until every agent has trained. Any other return of an agent still fails the test.
 
 **Test.** `TestRestoredLedgerNeverExceedsLostLedger`, with unchanged assertions.

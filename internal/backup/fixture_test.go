@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -250,6 +251,7 @@ func (cluster *fixture) createStudy() (client.Approval, error) {
 }
 
 // startTraining runs one agent for each hospital until the test ends, and returns the tokens of their patients.
+// It waits until each has trained, because a repeated rehearsal opens the study again, which a restore may have lost.
 func (cluster *fixture) startTraining() (cohort []client.Token) {
 	t, approval := cluster.t, testutil.Must(cluster.createStudy())
 	trainModel := func(ctx context.Context, _ *client.Model, update *client.Update) error {
@@ -259,6 +261,7 @@ func (cluster *fixture) startTraining() (cohort []client.Token) {
 	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
+	var trainedAgentCount atomic.Int32
 	for number := range hospitalCount {
 		hospital := identity.FormatHospitalName(number)
 		enrollment := client.Enrollment{
@@ -271,12 +274,17 @@ func (cluster *fixture) startTraining() (cohort []client.Token) {
 		agent := testutil.Must(client.NewAgent(agentConfig))
 		running.Go(func() {
 			defer agent.Close()
+			countAgent := sync.OnceFunc(func() { trainedAgentCount.Add(1) })
+			trainRound := func(ctx context.Context, model *client.Model, update *client.Update) error {
+				countAgent()
+				return trainModel(ctx, model, update)
+			}
 			runAgent := func() error {
-				return agent.Run(t.Context(), approval, patients, trainModel, client.WithRehearsal(trainModel))
+				return agent.Run(t.Context(), approval, patients, trainRound, client.WithRehearsal(trainModel))
 			}
 			// A rehearsal precedes the first join, and times out if one call waits 0.5 s for a processor.
 			err := runAgent()
-			for errors.Is(err, client.ErrTrainerTooSlow) && strings.HasPrefix(err.Error(), "check the trainer") {
+			for retryCount := 0; retryCount < 3 && errors.Is(err, client.ErrTrainerTooSlow) && strings.HasPrefix(err.Error(), "check the trainer"); retryCount++ {
 				t.Logf("the agent of %s repeats its rehearsal: %v", hospital, err)
 				err = runAgent()
 			}
@@ -285,6 +293,7 @@ func (cluster *fixture) startTraining() (cohort []client.Token) {
 			}
 		})
 	}
+	testutil.WaitUntil(t, "every agent has trained", func() bool { return trainedAgentCount.Load() == hospitalCount })
 	return cohort
 }
 

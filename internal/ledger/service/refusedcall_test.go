@@ -1,6 +1,7 @@
 package service
 
 import (
+	"errors"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -26,5 +27,12 @@ func TestStopThatWasNotProposedHasNoReceipt(t *testing.T) {
 	callErr := unproposedChangeError{apierror.New(apierror.Unavailable, "no leader")}
 	if _, isNeeded := buildReceipt(request, nil, callErr, identity.Principal{}, nil); isNeeded {
 		t.Error("isNeeded is true, expected false")
+	}
+}
+
+func TestFailedStudyLookupIsAnUnproposedChange(t *testing.T) {
+	request := &pomonav1.SetStudyStateRequest{Study: "invalid name", State: pomonav1.StudyState_STUDY_STATE_STOPPED}
+	if _, err := new(Service).SetStudyState(t.Context(), request); !errors.As(err, new(unproposedChangeError)) {
+		t.Errorf("error is %v, expected an unproposedChangeError", err)
 	}
 }

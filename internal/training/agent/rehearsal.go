@@ -137,6 +137,9 @@ func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patient
 	case update.countFiniteGradients() < sampleSize:
 		return update.explainMissingResults()
 	}
+	if stored := study.selectTrainer(isEvaluation).timing.Load(); len(patients) == 0 && stored != nil && stored.isPatientTimeKnown() {
+		return nil
+	}
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
 	calls := update.rehearsedCalls

@@ -198,3 +198,34 @@ func TestDeclaredTimeIncludesTheSetup(t *testing.T) {
 	})
 	t.Skip("expected failure: a trainer that keeps its declared time is refused")
 }
+
+func TestEmptyRehearsalKeepsAnEarlierTiming(t *testing.T) {
+	study, trainer := newFixture(t, 1).openStudy(), newConstantTrainer(makeGradient(1), nil)
+	synctest.Test(t, func(t *testing.T) {
+		mustSucceed(t, study.RehearseTraining(t.Context(), 1, trainer))
+		mustSucceed(t, study.RehearseTraining(t.Context(), 0, trainer))
+	})
+	mustSucceed(t, testutil.Must(study.AwaitAttempt(t.Context())).ContributeUpdate(t.Context(), listEvenPatients(1), trainer))
+}
+
+func TestEmptyRehearsalAdmitsNoLargeSampledCohort(t *testing.T) {
+	attempt := newRehearsedAttempt(t, 0.9, 0, newConstantTrainer(makeGradient(1), nil))
+	_, err := attempt.Join(t.Context(), listEvenPatients(int(2*time.Hour/defaultPatientTime)))
+	expectError(t, err, ErrRehearsalRequired.Error())
+}
+
+// This test shows an open bug, and is expected to fail: the setup time and defaultPatientTime are not added.
+func TestEmptyRehearsalLeavesTimeForThePatients(t *testing.T) {
+	attempt := newRehearsedAttempt(t, 0.9, 0, func(context.Context, *model.Model, *Update) error {
+		time.Sleep(20 * time.Minute)
+		return nil
+	})
+	update := testutil.Must(attempt.Join(t.Context(), listEvenPatients(3)))
+	synctest.Test(t, func(t *testing.T) {
+		update.trainingDeadline = time.Now().Add(20*time.Minute + defaultPatientTime/2)
+		if err := update.checkTrainingWindow(update.attempt.trainingTime); err != nil {
+			t.Fatalf("checkTrainingWindow returned %v: make that the expected result and delete the known issue", err)
+		}
+	})
+	t.Skip("expected failure: a window without time for one patient is accepted")
+}

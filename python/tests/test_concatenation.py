@@ -411,43 +411,19 @@ def test_parameter_scaled_by_a_rows_length_is_concatenated():
     assert actual == pytest.approx(sum_clipped_gradients(model, [loss], 1e3), abs=1e-4)
 
 
-class AttributeDictionary(dict):
-    __getattr__ = dict.__getitem__
-
-
-class NamespaceDictionary(dict):
-    def __init__(self, **entries):
-        super().__init__(entries)
-        self.__dict__ = self
-
-
 def test_output_dictionary_with_attribute_access_is_accepted():
+    class AttributeDictionary(dict):
+        __getattr__ = dict.__getitem__
+
     model, items = VisitModel(lambda _, logits, __: AttributeDictionary(logits=logits)), create_datasets()[1]
     actual = LocalTrainer(model, items, OWNERS, compute_weighted_loss, example_item=items[0]).run_round()
     expected = sum_clipped_gradients(model, compute_losses(model, items, OWNERS, compute_weighted_loss))
     assert actual == pytest.approx(expected, abs=1e-4)
 
 
-@pytest.mark.parametrize("mapping_type", [AttributeDictionary, NamespaceDictionary, UserDict])
-def test_rows_in_a_custom_mapping_are_concatenated(mapping_type, caplog):
-    check_gradient(lambda _, logits, __: mapping_type(logits=logits, hidden=None), compute_weighted_loss)
-    assert not caplog.text
-
-
-def test_custom_mapping_that_cannot_be_rebuilt_becomes_a_placeholder():
-    class ScaledDictionary(dict):
-        def __init__(self, logits):
-            super().__init__(logits=2 * logits)
-
-    annotated = [UserDict(logits=torch.randn(1, 2)) for _ in range(2)]
-    annotated[1].weight = 2
-    for rows in annotated, [ScaledDictionary(torch.randn(1, 2)) for _ in range(2)]:
-        assert isinstance(RowJoiner().join_pairs([(row, torch.ones(1)) for row in rows])[0], Placeholder)
-
-
-@pytest.mark.xfail(reason="a placeholder's use inside such a mapping is not seen", raises=AssertionError, strict=True)
-def test_unused_ragged_value_in_a_custom_mapping_is_ignored():
-    check_gradient(lambda *arguments: UserDict(add_attention(*arguments)), compute_weighted_loss)
+@pytest.mark.xfail(reason="tree_flatten treats an unregistered mapping as a leaf", raises=AssertionError, strict=True)
+def test_rows_in_a_custom_mapping_are_concatenated():
+    check_gradient(lambda _, logits, __: UserDict(logits=logits), compute_weighted_loss)
 
 
 @pytest.mark.xfail(reason="tree_flatten treats an unregistered mapping as a leaf", raises=TypeError, strict=True)

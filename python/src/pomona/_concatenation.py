@@ -4,7 +4,6 @@ A value is concatenated on its row dimension, or passed once if it is a constant
 """
 
 import copy
-from collections import UserDict
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
@@ -13,7 +12,7 @@ import torch
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 
 from pomona._constants import ConstantTracker
-from pomona._placeholders import Placeholder, create_placeholder
+from pomona._placeholders import create_placeholder
 from pomona._state import has_plain_storage
 
 
@@ -21,7 +20,7 @@ class _RecordedNode:
     """A container or a leaf of a synthetic call's pair (outputs, targets)."""
 
     def __init__(self, node: Any, row_count: int, tracker: ConstantTracker | None) -> None:
-        children, self.structure = _split_node(_read_custom_mapping(node) or node)
+        children, self.structure = _split_node(node)
         self.children = {key: _RecordedNode(child, row_count, tracker) for key, child in children.items()}
         self.row_count = row_count
         self.may_be_row_indexes = row_count > 1 and _collect_numbers(node) == set(range(row_count))
@@ -75,38 +74,10 @@ def _split_node(node: Any) -> tuple[dict[Any, Any], TreeSpec]:
     return dict(node) if structure.type is dict else dict(enumerate(children)), structure
 
 
-def _read_custom_mapping(node: Any) -> dict[Any, Any]:
-    """Return the entries of a dict or UserDict that tree_flatten does not split, if they are flat and all its state."""
-    if not isinstance(node, dict | UserDict) or not _split_node(node)[1].is_leaf():
-        return {}
-    with suppress(Exception):
-        entries = dict(node.items())
-        attributes = {name: item for name, item in vars(node).items() if name != "data" or isinstance(node, dict)}
-        is_flat = all(isinstance(item, torch.Tensor | int | float | str | None) for item in entries.values())
-        if is_flat and all(name in entries and entries[name] is item for name, item in attributes.items()):
-            return entries
-    return {}
-
-
-def _join_custom_mappings(nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
-    """Return a placeholder unless all entries can be joined, and the type's constructor stores them unchanged."""
-    with suppress(Exception):
-        entries = _join_nodes(list(map(_read_custom_mapping, nodes)), recorded)
-        # The caller finds used placeholders with tree_leaves, which does not enter such a mapping.
-        if len(set(map(type, nodes))) == 1 and not any(isinstance(item, Placeholder) for item in entries.values()):
-            result = type(nodes[0])(**entries)
-            stored = _read_custom_mapping(result)
-            if list(stored) == list(entries) and all(stored[key] is item for key, item in entries.items()):
-                return result
-    return create_placeholder(nodes)
-
-
 def _join_nodes(nodes: Sequence[Any], recorded: Sequence[_RecordedNode]) -> Any:
     # An index of a row is 0 in each row's own call, and would select the first of the joined rows.
     if sum(node.may_be_row_indexes for node in recorded) == 2 and all(_collect_numbers(node) == {0} for node in nodes):
         return create_placeholder(nodes)
-    if any(node is not nodes[0] for node in nodes) and all(map(_read_custom_mapping, nodes)):
-        return _join_custom_mappings(nodes, recorded)
     rows, structures = zip(*map(_split_node, nodes), strict=True)
     if all(structure.is_leaf() for structure in structures):
         with suppress(RuntimeError):  # PyTorch cannot compare or concatenate some sparse and nested tensors.

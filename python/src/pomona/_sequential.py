@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import nullcontext, suppress
 from typing import Any, NamedTuple
 
@@ -137,14 +137,6 @@ class SequentialRunner:
             return None
         placeholders = [leaf for leaf in tree_leaves(pair) if isinstance(leaf, Placeholder)]
         with suppress(Exception):  # The loss function may accept only one row.
-            # Only separate calls can omit the unlabeled rows of a mapping that tree_leaves does not enter.
-            if (
-                self.reader is not None
-                and any(issubclass(type(leaf), Mapping) for leaf in tree_leaves(pair[0]))
-                and not self.reader.can_omit_rows(pair[0])
-                and self.reader.find_omitted_rows(pair[1], row_count).any()
-            ):
-                return None
             result = self._compute_mean_loss([pair], [row_count])
             if not any(leaf.is_used for leaf in placeholders):
                 return result

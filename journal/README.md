@@ -7,6 +7,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 
 - [The figures of the first release](first-release-figures.md)
 - [The runs behind the second release's figures](second-release-runs.md)
+- [Runs of version 3](third-release-runs.md)
 - [The initial design](initial-design.md)
 - [The baseline](baseline.md)
 - [Why the first release could not carry 4 MB rounds](data-path-diagnosis.md)

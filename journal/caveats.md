@@ -81,5 +81,5 @@ One gradient step a round, the need for half of a cohort's shards, and the conso
 | `TestBytesThatTheSocketRefusedPrecedeTheNextWrite` has a smaller body | As strict: the socket's buffer shrank too, and the test fails unless the socket fills. |
 | `separate_agents.json` starts its studies over four periods; `thousand_machines.json` has 150 studies | Both remain easier than the runs that failed, and their figures state the load. |
 | A recycled accumulator was caught only in some runs | The tests of `quantization` [catch it in every run](privacy-review.md). |
-| `faults_groups.json --seed 119` missed its latency limit at a668d99 | It passed at db60594. The cause is still unknown. |
+| `faults_groups.json --seed 119` missed its latency limit at a668d99 | It passed at db60594 and c92a3f7. [One later failure](third-release-runs.md#faults) came from before the first fault, on a busy machine; the cause at a668d99 is unknown. |
 | The [overload entry](overload.md) described a reverted bound | Corrected. |

@@ -138,7 +138,9 @@ func (study *Study) runRehearsal(ctx context.Context, isEvaluation bool, patient
 		return update.explainMissingResults()
 	}
 	if stored := study.selectTrainer(isEvaluation).timing.Load(); len(patients) == 0 && stored != nil && stored.isPatientTimeKnown() {
-		return nil
+		timing := *stored
+		timing.trainingTime = max(timing.trainingTime, time.Since(startTime))
+		return study.storeTiming(isEvaluation, timing)
 	}
 	update.mutex.Lock()
 	defer update.mutex.Unlock()

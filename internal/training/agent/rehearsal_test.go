@@ -229,3 +229,17 @@ func TestEmptyRehearsalLeavesTimeForThePatients(t *testing.T) {
 	})
 	t.Skip("expected failure: a window without time for one patient is accepted")
 }
+
+func TestEmptyRehearsalRaisesAShorterTiming(t *testing.T) {
+	study := newFixture(t, 0.9).openStudy()
+	mustSucceed(t, study.SetTrainingTime(time.Microsecond))
+	synctest.Test(t, func(t *testing.T) {
+		mustSucceed(t, study.RehearseTraining(t.Context(), 0, func(context.Context, *model.Model, *Update) error {
+			time.Sleep(time.Millisecond)
+			return nil
+		}))
+	})
+	if timing := study.trainer.timing.Load(); timing.trainingTime != time.Millisecond || !timing.isPatientTimeKnown() {
+		t.Fatalf("timing is %+v, expected a trainingTime of 1ms and the declared patientCallTime", *timing)
+	}
+}

@@ -128,7 +128,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 
 ## Bugs
 
-Each `bug-*.md` is one bug: who found it, how it showed, its cause, its fix and its test. Two redesigns fixed several at once:
+Each `bugs/*.md` is one bug: who found it, how it showed, its cause, its fix and its test. Two redesigns fixed several at once:
 
 - [One function for prior spend](prior-spend-function.md)
 - [A plain loop, and batches from a trace](python-traced-batches.md)

@@ -7,27 +7,27 @@ It ran no case for this. *Open* means that a change of the code could still help
 
 | Caveat | Fix |
 | --- | --- |
-| Callers of the API left no receipt | [Nodes keep them](bug-known-restore-loses-api-calls.md) |
-| Only words forbade a second `ledger init` | [A ledger's identity](bug-known-ledger-init-repeated.md), which [callers pin](bug-new-configuration-creates-second-ledger.md) |
-| A replaced majority kept serving | It [stops](bug-restore-old-node-answers.md) when it meets a restored node, and refuses the restored ledger's callers |
-| `pomona init` kept every party's key by default | [Only for loopback hosts](bug-known-init-keeps-all-keys.md) |
-| Each agent had its own account | [One for the hospital](bug-known-agents-separate-accounts.md) |
-| A `Config` that a program fills in had no account | [It has a default](bug-filled-config-keeps-no-account.md) |
-| A `Config` that a program fills in could restart on an old manifest | [It stores newer ones](bug-filled-config-restarts-on-old-manifest.md) |
-| The API counted the operator's equal prior spends once | [They are added](bug-known-operator-prior-spend-counted-once.md) |
-| A wrong file withdrew other hospitals' patients | [That needs a flag](bug-known-foreign-withdrawal.md) |
-| `budget reserve` succeeded with denied patients | [It exits with 1](bug-known-reserve-exits-0-with-denied.md) |
-| `train_model` tested real patients without a charge | [It reads none](bug-python-uncharged-uniformity-test.md) |
-| A trainer whose patients all failed was only warned | [It gets an error](bug-known-all-records-fail.md) |
-| The access log kept presumed patients | [No node presumes](bug-known-presumed-patients-in-access-log.md) |
+| Callers of the API left no receipt | [Nodes keep them](bugs/known-restore-loses-api-calls.md) |
+| Only words forbade a second `ledger init` | [A ledger's identity](bugs/known-ledger-init-repeated.md), which [callers pin](bugs/new-configuration-creates-second-ledger.md) |
+| A replaced majority kept serving | It [stops](bugs/restore-old-node-answers.md) when it meets a restored node, and refuses the restored ledger's callers |
+| `pomona init` kept every party's key by default | [Only for loopback hosts](bugs/known-init-keeps-all-keys.md) |
+| Each agent had its own account | [One for the hospital](bugs/known-agents-separate-accounts.md) |
+| A `Config` that a program fills in had no account | [It has a default](bugs/filled-config-keeps-no-account.md) |
+| A `Config` that a program fills in could restart on an old manifest | [It stores newer ones](bugs/filled-config-restarts-on-old-manifest.md) |
+| The API counted the operator's equal prior spends once | [They are added](bugs/known-operator-prior-spend-counted-once.md) |
+| A wrong file withdrew other hospitals' patients | [That needs a flag](bugs/known-foreign-withdrawal.md) |
+| `budget reserve` succeeded with denied patients | [It exits with 1](bugs/known-reserve-exits-0-with-denied.md) |
+| `train_model` tested real patients without a charge | [It reads none](bugs/python-uncharged-uniformity-test.md) |
+| A trainer whose patients all failed was only warned | [It gets an error](bugs/known-all-records-fail.md) |
+| The access log kept presumed patients | [No node presumes](bugs/known-presumed-patients-in-access-log.md) |
 | A study's histogram counted the patients of any round in one block of 32 | Since version 2, each round stores its set, so the count is exact. The caveat remains only for a study whose rounds on that shard all ran at version 1, which discarded those sets. |
-| A restarted voter waited for one that was down | [Not after a clean stop](bug-known-majority-waits-for-dead-node.md). That entry argues why a crash must wait. |
+| A restarted voter waited for one that was down | [Not after a clean stop](bugs/known-majority-waits-for-dead-node.md). That entry argues why a crash must wait. |
 
 ## Open
 
 | Caveat | State |
 | --- | --- |
-| At a sampling rate of 1, all rows together can make `train_model` late | A known issue, after [a failed attempt](bug-python-all-rows-make-round-late.md). |
+| At a sampling rate of 1, all rows together can make `train_model` late | A known issue, after [a failed attempt](bugs/python-all-rows-make-round-late.md). |
 
 ## Inherent
 
@@ -39,16 +39,16 @@ It ran no case for this. *Open* means that a change of the code could still help
 | A hospital can enroll, charge or withdraw any token, and infer studies from balances | The ledger cannot know whom a hospital treats, and balances are exact. |
 | A majority of old disks, a memory snapshot that is resumed twice, a lost account | No remaining byte shows the later state. |
 | Understated `--unrecorded-*` or `--lost-at`; an excused node that runs again; `DiscardReceipts` | Each is the caller's assertion about something that the ledger cannot see. |
-| A restore loses the gap's models, access records and unrecorded keys | [Its inputs lack them](bug-known-restore-loses-api-calls.md). Receipts default to a local directory, because no program knows which storage outlives its machine. |
+| A restore loses the gap's models, access records and unrecorded keys | [Its inputs lack them](bugs/known-restore-loses-api-calls.md). Receipts default to a local directory, because no program knows which storage outlives its machine. |
 | A down shard is charged late and keeps its holds; no hold ends without a decision majority | A group without a majority cannot write. The durable hold already covers the charge. |
 | A down shard's patients are denied; overload sheds rounds; a round needs three hospitals | Otherwise patients would be used without a hold, holds would outlast their bound, or a sum would reveal a hospital. |
 | A raw API call without `request_id` can, if delayed, undo a later ceiling, pause or pin | That is linearizable: an unanswered call is concurrent with every later one, and a retry without an ID is a second call. The node gives each call an ID, so its own retries take effect once. |
 | A charged round that fails is not refunded | Its sum may have been unmasked. |
 | Direct transactions have no gate; custom loops, `AddClippedSum` and feature scaling are unchecked | The hospital computes them on its own records. |
-| With a secret sample, a crashed trainer is charged; failing or large patients are zeroed or truncated | Any visible reaction [would reveal the patient or the sample](bug-late-trainer-reveals-sample.md). |
+| With a secret sample, a crashed trainer is charged; failing or large patients are zeroed or truncated | Any visible reaction [would reveal the patient or the sample](bugs/late-trainer-reveals-sample.md). |
 | Accounts are not strict by default | Strictness guards only against a lying operator, and costs about 30% of the allowance. |
-| A researcher's `±` is too low | [The true one reveals the roster](bug-rounds-researchers-noise-too-low.md). |
-| Hospitals read transaction keys; records of version 1 identify patients | Records are chained. New keys with a token's form are [redacted](bug-operator-token-in-audit-log.md), and only auditors read the old records. |
+| A researcher's `±` is too low | [The true one reveals the roster](bugs/rounds-researchers-noise-too-low.md). |
+| Hospitals read transaction keys; records of version 1 identify patients | Records are chained. New keys with a token's form are [redacted](bugs/operator-token-in-audit-log.md), and only auditors read the old records. |
 | The forecast ignores future direct transactions | Its balances include the past ones. Unlike a study, a transaction has no schedule, and one call can spend a whole ceiling at any time. The forecast gates nothing. |
 | Access records have no hash chain | The promise is a durable record. Checksums and the comparison of replicas find damage, so a chain would guard only against lying nodes, which could omit a record before chaining it. A rewrite shows only against an earlier copy, with or without a chain. |
 | A read is true as of one instant; `ListStudies` omits a down group; `Submit` alone can lose an update; arguments show in process lists | The first holds for any read, the list names the group, `Send` is the complete call, and `-` reads a token from standard input. |

@@ -38,7 +38,7 @@ list of tenants and no tuning. Equal fixed parts would give each of 600 hospital
 
 ## What this check changed
 
-- The three limits of a decision group had no shares (bug-stress-abandoned-reservations-block-group.md).
+- The three limits of a decision group had no shares (bugs/stress-abandoned-reservations-block-group.md).
 - All aggregators shared one bound on waiting calls, and each call of a paused one held the round pool for 3 s while its response was unread.
   Tests: `TestWaitingCallsOfOneSenderRefuseNoOther` and `TestRoundCallLeavesItsPoolBeforeItsResponseIsWritten`.
 - The library's batches of commits used the memory of uploads and downloads, because a batch is counted before it is decoded. After such a refusal the library sends each

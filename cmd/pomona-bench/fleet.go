@@ -11,7 +11,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
-	"github.com/pomona-consortium/pomona/internal/ops/provision"
+	"github.com/pomona-consortium/pomona/internal/tools/provision"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/fleet"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/ledgerjob"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

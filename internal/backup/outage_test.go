@@ -7,7 +7,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

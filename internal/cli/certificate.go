@@ -14,7 +14,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
-	"github.com/pomona-consortium/pomona/internal/ops/provision"
+	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
 
 const maxCertificateDays = 3650

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/ops/dashboard"
+	"github.com/pomona-consortium/pomona/internal/tools/dashboard"
 )
 
 func (app *application) newDashboardCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pomona-consortium/pomona/internal/ops/demo"
+	"github.com/pomona-consortium/pomona/internal/tools/demo"
 )
 
 func (app *application) newDemoCommand() *cobra.Command {

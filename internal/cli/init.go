@@ -12,7 +12,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
-	"github.com/pomona-consortium/pomona/internal/ops/provision"
+	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
 
 func (app *application) newDeploymentInitCommand() *cobra.Command {

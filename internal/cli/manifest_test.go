@@ -10,9 +10,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
-	"github.com/pomona-consortium/pomona/internal/ops/provision"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/provision"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
-	"github.com/pomona-consortium/pomona/internal/ops/provision"
+	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
 
 // checkPin stands in for the checks of a publication, when offered replaces existing in the file at manifestPath.

@@ -23,11 +23,11 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -205,7 +205,7 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 		archive, directory := testutil.Must(zip.OpenReader(path)), t.TempDir()
 		testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 		results := map[string]proto.Message{}
-		duplicateCount := map[string]uint64{"release-2-killed.zip": 4}[filepath.Base(path)]
+		duplicateCount := map[string]uint64{"release-2-killed.zip": 4, "release-3-killed.zip": 4}[filepath.Base(path)]
 		queries, keySpaces := queryDirectory(t, directory, 0)
 		// The first archive has only answers.
 		if filepath.Base(path) != "release-1.zip" {
@@ -225,8 +225,8 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 				shard.Budgets.WithdrawnPatientSet = golden.result.(*statev1.ShardResult).Budgets.GetWithdrawnPatientSet()
 				checkEqual(t, "withdrawn patients", patient.OpenPackedSet(shard.Budgets.WithdrawnPatientSet).CountMembers(), 1)
 			}
-			if shard, found := expected.(*statev1.ShardResult); found && shard.Statistics != nil {
-				// The archive's release also counted the duplicates of merges.
+			if shard, found := expected.(*statev1.ShardResult); found && shard.Statistics != nil && filepath.Base(path) == "release-2-killed.zip" {
+				// Version 2 also counted the duplicates of merges.
 				shard.Statistics.PatientCount -= duplicateCount
 			}
 			checkEqual(t, path+": "+golden.name, golden.result, expected)

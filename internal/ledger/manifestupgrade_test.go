@@ -16,8 +16,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity/rotation"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

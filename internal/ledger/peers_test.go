@@ -12,8 +12,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/replication/network"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/replication"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

@@ -23,7 +23,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -41,7 +41,7 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	newClient := func(principal string, version uint32) pomonav1connect.LedgerServiceClient {
 		return pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, principal, version))
 	}
-	const refusal = "has version 1, but this ledger node has version 3"
+	const refusal = "has version 1, but this ledger node has version 4"
 	_, err := newClient("aggregator/old", 1).RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1})
 	checkError(t, err, apierror.Unavailable, refusal)
 	oldNode := peerv1connect.NewPeerServiceClient(dialAsVersion(t, f.Cluster, "ledger/2", 1))
@@ -54,14 +54,14 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	for _, server := range status.ServerVersions {
 		versions[server.Principal] = server.Version
 	}
-	expected := map[string]uint32{"cluster": 3, "node": 3, "aggregator/old": 1, "aggregator/second": 2, "relay/hospital-0/old": 1}
+	expected := map[string]uint32{"cluster": 4, "node": 4, "aggregator/old": 1, "aggregator/second": 2, "relay/hospital-0/old": 1}
 	checkEqual(t, "versions", versions, expected)
 
-	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 4)
+	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 5)
 	testutil.Must(laterOperator.CreatePolicy(f.ctx, request))
 	request.ProtoReflect().SetUnknown(unknownField)
 	_, err = laterOperator.CreatePolicy(f.ctx, request)
-	checkError(t, err, apierror.InvalidArgument, "version 4, and this ledger node has version 3: unknown field 99")
+	checkError(t, err, apierror.InvalidArgument, "version 5, and this ledger node has version 4: unknown field 99")
 }
 
 var unknownField = append(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
@@ -104,11 +104,11 @@ func setCachedClusterVersion(t *testing.T, cluster *ledgertest.Cluster, version 
 func TestDirectoryOfLaterClusterVersionIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Initialize(t, localcluster.Topology{LedgerNodeCount: 1})
-	setCachedClusterVersion(t, cluster, 4)
+	setCachedClusterVersion(t, cluster, 5)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	testutil.RequireErrorText(t, ledger.RunWithLogger(ctx, cluster.Configs[0], slog.New(slog.DiscardHandler)),
-		"is at cluster version 4, and this binary has version 3")
+		"is at cluster version 5, and this binary has version 4")
 }
 
 func TestClusterVersionAwaitsEveryNode(t *testing.T) {
@@ -156,7 +156,7 @@ func TestClusterVersionAwaitsEveryNode(t *testing.T) {
 			checkEqual(t, "ID of the first policy that was not refused", policy.Id, 0)
 			testutil.Must(cluster.NewClient("researcher/alice").CreateStudy(ctx, newStudyRequest("study", 10)))
 			status := testutil.Must(operator.GetStatus(ctx, &pomonav1.GetStatusRequest{}))
-			checkEqual(t, "cluster_version", status.ClusterVersion, 3)
+			checkEqual(t, "cluster_version", status.ClusterVersion, 4)
 			hasNode := slices.ContainsFunc(status.Nodes, func(node *pomonav1.NodeStatus) bool { return node.Id == 4 })
 			checkEqual(t, "whether node 4 is listed", hasNode, !isRemoved)
 		})

@@ -3,6 +3,7 @@
 //   - 1: the first release, which announces no version and ignores unknown fields.
 //   - 2: log commands are the ledger's own messages, and a replica stops at an unknown field.
 //   - 3: the state machines' logic depends on the version that their group has entered.
+//   - 4: prior spend has IDs, and committed entries are archived.
 //
 // docs/formats.md says how to add a version.
 package clusterversion
@@ -12,8 +13,10 @@ const (
 	First uint32 = 1
 	// Third is the version at which a group changes from the logic of version 2.
 	Third uint32 = 3
+	// Fourth is the version at which a group changes from the logic of version 3.
+	Fourth uint32 = 4
 	// Current is the version of this binary, and the highest that it supports.
-	Current = Third
+	Current = Fourth
 	// MinCompatible is the lowest version of a ledger node or aggregator that this binary works with, and of a
 	// group to which it proposes anything but maintenance.
 	MinCompatible uint32 = 2

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 

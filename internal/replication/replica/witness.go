@@ -20,7 +20,7 @@ import (
 // cast no vote and acknowledged nothing, and never will, so the order of those messages does not matter.
 //
 // A witness keeps the notice only in memory. It must have been watching since before the next incarnation started, which
-// the stopping one proves by echoing a challenge. journal/bug-known-majority-waits-for-dead-node.md has the limits.
+// the stopping one proves by echoing a challenge. journal/bugs/known-majority-waits-for-dead-node.md has the limits.
 
 const (
 	// leaderReceiptTicks bounds a stopping replica's wait for a leader that may be down.

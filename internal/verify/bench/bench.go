@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/fault"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"

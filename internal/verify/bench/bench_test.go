@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/population"

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 )
 
 // runOperations does the planned maintenance, which must end within the workload's duration. It is

@@ -24,7 +24,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/fault/proxy"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/fault/slowsync"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
 	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/fault/slowsync"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"

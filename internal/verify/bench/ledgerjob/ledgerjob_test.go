@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 )
 
 func TestValidateNamesTheField(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/ledgerjob"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/report"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 )
 
 // Set is the taps of all trustees of a local cluster. The zero value is empty.

@@ -6,7 +6,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 )
 
 // These steps start from version 2 or later, which works together with this binary.

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
-	"github.com/pomona-consortium/pomona/internal/ops/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 )
 
 // The refusals between version 1 and a later one.

@@ -61,9 +61,13 @@ type Enrollment struct {
 	// Hospital defaults to the caller's. Only the operator may name another.
 	Hospital string
 	// PriorSpendUnits is empty, or has one value for each token: what the patient has spent outside the ledger, at
-	// Policy's order. It is added to the values of other hospitals, and replaces a lower one of the same hospital.
+	// Policy's order. The highest value of an ID stands, and a person's prior spend is the sum over IDs.
 	PriorSpendUnits []uint64
-	// SharesPriorSpend asserts that a value equal to another hospital's is the same spend, which then counts once.
+	// SpendID is the ID of PriorSpendUnits. Hospitals that state one spend, such as a joint study, use the same one. If
+	// it is empty, a value's ID is the hospital and the token.
+	SpendID string
+	// SharesPriorSpend asserts that a value equal to another hospital's for the same token is the same spend, which then
+	// counts once. Prefer SpendID, which excludes it.
 	SharesPriorSpend bool
 	// ReportProgress, if set, receives the number of tokens done so far. Calls never overlap.
 	ReportProgress func(doneCount int)
@@ -76,7 +80,7 @@ type EnrollmentResult struct {
 	// EnrolledCount is the number of patients who were new to the ledger.
 	EnrolledCount int
 	// ConflictPositions are the ascending positions of the tokens that were first enrolled with
-	// another policy, which they keep, whose prior spend has risen, for which the hospital stated more before,
+	// another policy, which they keep, whose prior spend has changed, whose ID has a higher value,
 	// or that have a prior spend and are overspent.
 	ConflictPositions []int
 	// RaisedPriorSpendCount is the number of patients who were already enrolled, and whose prior spend has risen.
@@ -109,6 +113,7 @@ func (ledger *Ledger) EnrollTokens(ctx context.Context, enrollment Enrollment) (
 		}
 		if len(priorSpends) != 0 {
 			request.PriorSpendUnits, request.SharesPriorSpend = priorSpends[start:end], &enrollment.SharesPriorSpend
+			request.SpendId = enrollment.SpendID
 		}
 		response, err := ledger.EnrollPatients(ctx, request)
 		if err != nil {

@@ -548,18 +548,22 @@ type EnrollPatientsRequest struct {
 	Policy   string `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	Tokens   []byte `protobuf:"bytes,3,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	// Empty, or one value per token, each at most the policy's capacity: what the
-	// patient has spent outside the ledger, and no other hospital states. Zero
-	// states nothing. A hospital's highest value stands, and those of different
-	// hospitals are added.
+	// patient has spent outside the ledger. Zero states nothing. Each value has an
+	// ID: spend_id, or else the hospital and the token. The highest value of an ID
+	// stands, and a person's prior spend is the sum over IDs.
 	PriorSpendUnits []uint64 `protobuf:"varint,4,rep,packed,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	// Optional and random. A retry with the same value reports the first try's
 	// counts and conflicts.
 	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Asserts that a value equal to another hospital's is the same spend, which
-	// then counts once. Absent means false.
+	// Asserts that a value equal to another hospital's for the same token is the
+	// same spend, which then counts once. Prefer spend_id, which excludes it.
 	SharesPriorSpend *bool `protobuf:"varint,6,opt,name=shares_prior_spend,json=sharesPriorSpend,proto3,oneof" json:"shares_prior_spend,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Names the spend, such as a joint study, so that it counts once for a person
+	// whichever hospitals and tokens state it. At most 40 lowercase letters, digits,
+	// dots, hyphens and underscores. It needs cluster version 4.
+	SpendId       string `protobuf:"bytes,7,opt,name=spend_id,json=spendId,proto3" json:"spend_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollPatientsRequest) Reset() {
@@ -634,6 +638,13 @@ func (x *EnrollPatientsRequest) GetSharesPriorSpend() bool {
 	return false
 }
 
+func (x *EnrollPatientsRequest) GetSpendId() string {
+	if x != nil {
+		return x.SpendId
+	}
+	return ""
+}
+
 type EnrollPatientsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per token.
@@ -641,10 +652,9 @@ type EnrollPatientsResponse struct {
 	// Patients that were new to the ledger.
 	EnrolledCount uint32 `protobuf:"varint,2,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
 	// Zero-based positions of the tokens that were first enrolled with another
-	// policy, whose prior spend has risen, or for which the hospital stated more
-	// before, and of those with a prior spend whose total exceeds the allowance or
-	// is unbounded, or that is new for a merged token. These keep their policy and
-	// gain the hospital, and the highest prior spend counts as its total.
+	// policy, whose prior spend has changed, or whose ID has a higher value, and of
+	// those with a prior spend whose total exceeds the allowance or is unbounded.
+	// These keep their policy and gain the hospital, and their value counts.
 	ConflictPositions []uint32 `protobuf:"varint,3,rep,packed,name=conflict_positions,json=conflictPositions,proto3" json:"conflict_positions,omitempty"`
 	// Patients that were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount uint32 `protobuf:"varint,4,opt,name=raised_prior_spend_count,json=raisedPriorSpendCount,proto3" json:"raised_prior_spend_count,omitempty"`
@@ -652,9 +662,9 @@ type EnrollPatientsResponse struct {
 	// order than their own policy's, which does not bound it. They have no
 	// allowance until the hospital states at least as much under their own policy.
 	UnboundedPositions []uint32 `protobuf:"varint,5,rep,packed,name=unbounded_positions,json=unboundedPositions,proto3" json:"unbounded_positions,omitempty"`
-	// One per token, or empty if all are zero: the number of duplicates that the
-	// person had when the hospital first stated this prior spend for the token.
-	// A restore adds no such value to those of the duplicates.
+	// Empty from cluster version 4. Before it, one per token, or empty if all are
+	// zero: the number of duplicates that the person had when the hospital first
+	// stated this prior spend for the token.
 	DuplicateCounts []uint32 `protobuf:"varint,6,rep,packed,name=duplicate_counts,json=duplicateCounts,proto3" json:"duplicate_counts,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2639,7 +2649,7 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"\x15\n" +
 	"\x13ListPoliciesRequest\"E\n" +
 	"\x14ListPoliciesResponse\x12-\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\xf8\x01\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\x93\x02\n" +
 	"\x15EnrollPatientsRequest\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x16\n" +
 	"\x06policy\x18\x02 \x01(\tR\x06policy\x12\x16\n" +
@@ -2647,7 +2657,8 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x11prior_spend_units\x18\x04 \x03(\x04R\x0fpriorSpendUnits\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x121\n" +
-	"\x12shares_prior_spend\x18\x06 \x01(\bH\x00R\x10sharesPriorSpend\x88\x01\x01B\x15\n" +
+	"\x12shares_prior_spend\x18\x06 \x01(\bH\x00R\x10sharesPriorSpend\x88\x01\x01\x12\x19\n" +
+	"\bspend_id\x18\a \x01(\tR\aspendIdB\x15\n" +
 	"\x13_shares_prior_spend\"\xac\x02\n" +
 	"\x16EnrollPatientsResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\rR\x0epatientIndexes\x12%\n" +

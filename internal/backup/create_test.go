@@ -40,7 +40,7 @@ type fullStore struct {
 }
 
 func (store fullStore) PutObject(ctx context.Context, name string, data []byte) error {
-	if len(testutil.Must(store.ListObjects(ctx, "indexes"))) > store.maxIndexCount {
+	if len(testutil.Must(repository.Repository{Store: store}.ListIDs(ctx))) > store.maxIndexCount {
 		return errors.New("the store is full")
 	}
 	return store.Store.PutObject(ctx, name, data)

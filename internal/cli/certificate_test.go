@@ -99,5 +99,5 @@ func TestOutputFileReplacesNoPrivateKey(t *testing.T) {
 		checkErrorText(t, "createOutputFile", err, "holds a private key")
 	}
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("an earlier output"), privateFileMode))
-	testutil.Must(createOutputFile("--output", path)).discard()
+	testutil.Must(createOutputFile("--output", path)).Discard()
 }

@@ -93,7 +93,7 @@ func (app *application) loadCurrentManifest(ctx context.Context, path string) (*
 
 // checkDraftOutput allows a draft to replace only an empty file or a draft without signatures.
 func checkDraftOutput(path string) error {
-	info, err := os.Lstat(path)
+	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

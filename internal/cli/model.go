@@ -139,11 +139,11 @@ func saveModel(response *pomonav1.GetModelResponse, path string) error {
 	if err != nil {
 		return err
 	}
-	defer output.discard()
+	defer output.Discard()
 	if _, err := output.Write(response.GetWeights()); err != nil {
 		return err
 	}
-	return output.CloseAtomicallyReplace()
+	return output.Commit()
 }
 
 func (app *application) newModelPinCommand(name, summary string, isPinned bool) *cobra.Command {

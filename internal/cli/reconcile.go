@@ -143,7 +143,7 @@ func (session *session) writeBalances(
 	if err != nil {
 		return err
 	}
-	defer output.discard()
+	defer output.Discard()
 	// The writer keeps its first error until Flush.
 	writer := csv.NewWriter(output)
 	row := []string{
@@ -169,5 +169,5 @@ func (session *session) writeBalances(
 	if err := writer.Error(); err != nil {
 		return err
 	}
-	return output.CloseAtomicallyReplace()
+	return output.Commit()
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
@@ -112,12 +113,12 @@ func (app *application) reserveBudget(ctx context.Context, session *session, key
 		return newUsageError("--timeout is %v, expected 1ms to %v", options.timeout, maxReservationTimeout)
 	}
 	// The output is created first, so that an invalid path reserves nothing.
-	var output *outputFile
+	var output *config.PendingFile
 	if options.admittedPath != "" {
 		if output, err = createOutputFile("--admitted", options.admittedPath); err != nil {
 			return err
 		}
-		defer output.discard()
+		defer output.Discard()
 	}
 	selection, err := session.selectTokenFile(ctx, options.tokensPath, options.column)
 	if err != nil {
@@ -169,7 +170,7 @@ func listDeniedLines(rows []resolvedRow, admitted *patient.Set) (lines []int) {
 	return lines
 }
 
-func (session *session) writeAdmittedTokens(output *outputFile, rows []resolvedRow, admitted *patient.Set) error {
+func (session *session) writeAdmittedTokens(output *config.PendingFile, rows []resolvedRow, admitted *patient.Set) error {
 	writer := bufio.NewWriter(output)
 	fmt.Fprintln(writer, tokenfile.DefaultTokenColumn)
 	for _, row := range rows {
@@ -180,7 +181,7 @@ func (session *session) writeAdmittedTokens(output *outputFile, rows []resolvedR
 	if err := writer.Flush(); err != nil {
 		return err
 	}
-	return output.CloseAtomicallyReplace()
+	return output.Commit()
 }
 
 func (app *application) newBudgetCommitCommand() *cobra.Command {

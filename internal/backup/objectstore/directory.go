@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"syscall"
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -67,14 +67,8 @@ func (store directoryStore) GetObject(ctx context.Context, name string) ([]byte,
 	return config.ReadBoundedFile(store.getPath(name), MaxObjectBytes)
 }
 
-func (store directoryStore) ListObjects(_ context.Context, collection string) (names []string, err error) {
-	entries, err := os.ReadDir(store.getPath(collection))
-	for _, entry := range entries {
-		// The name of a write's temporary file starts with a period.
-		if !strings.HasPrefix(entry.Name(), ".") {
-			names = append(names, entry.Name())
-		}
-	}
+func (store directoryStore) ListObjects(_ context.Context, collection string, namePattern *regexp.Regexp) ([]string, error) {
+	names, err := config.ListNames(store.getPath(collection), namePattern)
 	return names, ignoreNotExist(err)
 }
 

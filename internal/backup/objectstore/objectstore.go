@@ -4,6 +4,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"regexp"
 	"strings"
 )
 
@@ -13,8 +14,9 @@ type Store interface {
 	PutObject(ctx context.Context, name string, data []byte) error
 	// GetObject returns an error that matches [io/fs.ErrNotExist] if there is no such object.
 	GetObject(ctx context.Context, name string) ([]byte, error)
-	// ListObjects returns the base names in a collection, in ascending order.
-	ListObjects(ctx context.Context, collection string) ([]string, error)
+	// ListObjects returns the base names in a collection that match namePattern, in ascending order. namePattern must match,
+	// from ^ to $, only the names that the caller writes, because storage appliances and desktops add objects of their own.
+	ListObjects(ctx context.Context, collection string, namePattern *regexp.Regexp) ([]string, error)
 	// DeleteObject also succeeds if there is no such object.
 	DeleteObject(ctx context.Context, name string) error
 }

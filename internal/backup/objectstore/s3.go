@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -116,17 +117,17 @@ func (store bucketStore) readObject(ctx context.Context, name string) ([]byte, e
 	return data, store.wrapError("read", name, err)
 }
 
-func (store bucketStore) ListObjects(ctx context.Context, collection string) ([]string, error) {
-	return retryBody(ctx, func() ([]string, error) { return store.readListing(ctx, collection) })
+func (store bucketStore) ListObjects(ctx context.Context, collection string, namePattern *regexp.Regexp) ([]string, error) {
+	return retryBody(ctx, func() ([]string, error) { return store.readListing(ctx, collection, namePattern) })
 }
 
-func (store bucketStore) readListing(ctx context.Context, collection string) (names []string, err error) {
+func (store bucketStore) readListing(ctx context.Context, collection string, namePattern *regexp.Regexp) (names []string, err error) {
 	options := minio.ListObjectsOptions{Prefix: path.Join(store.prefix, collection) + "/", Recursive: true}
 	for object := range store.client.ListObjectsIter(ctx, store.bucket, options) {
 		if object.Err != nil {
 			return nil, store.wrapError("list", collection, object.Err)
 		}
-		if name := strings.TrimPrefix(object.Key, options.Prefix); name != "" {
+		if name := strings.TrimPrefix(object.Key, options.Prefix); namePattern.MatchString(name) {
 			names = append(names, name)
 		}
 	}

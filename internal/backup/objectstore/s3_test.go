@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -38,7 +39,7 @@ func TestIncompleteResponsesAreRetried(t *testing.T) {
 	if data, err := store.GetObject(t.Context(), "chunks/1"); err != nil || string(data) != listing {
 		t.Errorf("the object is %q with error %v, expected %q", data, err, listing)
 	}
-	if names, err := store.ListObjects(t.Context(), "chunks"); err != nil || !slices.Equal(names, []string{"1"}) {
+	if names, err := store.ListObjects(t.Context(), "chunks", regexp.MustCompile(`^[0-9]+$`)); err != nil || !slices.Equal(names, []string{"1"}) {
 		t.Errorf("the listing is %v with error %v, expected [1]", names, err)
 	}
 }

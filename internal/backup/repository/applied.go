@@ -39,7 +39,7 @@ func formatAppliedName(restoreID, witness string) string {
 
 // ListApplied returns the witnesses of each applied restore, by its ID.
 func (repository Repository) ListApplied(ctx context.Context) (map[string][]string, error) {
-	names, err := repository.Store.ListObjects(ctx, appliedCollection)
+	names, err := repository.listNames(ctx, appliedCollection)
 	witnessesByID := map[string][]string{}
 	for _, name := range names {
 		id, witness, _ := strings.Cut(name, ".")

@@ -58,7 +58,7 @@ func (repository Repository) WriteLocked(ctx context.Context, write func(id stri
 		return err
 	}
 	// Whoever revokes the lock after this listing also sees the index.
-	names, err := repository.Store.ListObjects(ctx, lockCollection)
+	names, err := repository.listNames(ctx, lockCollection)
 	if err != nil || slices.Contains(names, id) {
 		return err
 	}
@@ -104,7 +104,7 @@ func (repository Repository) acquireLock(ctx context.Context, id string) (unlock
 
 // revokeExpiredLocks reports whether any lock remains.
 func (repository Repository) revokeExpiredLocks(ctx context.Context) (isLocked bool, err error) {
-	names, err := repository.Store.ListObjects(ctx, lockCollection)
+	names, err := repository.listNames(ctx, lockCollection)
 	if err != nil {
 		return false, err
 	}

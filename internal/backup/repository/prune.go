@@ -24,7 +24,7 @@ func (repository Repository) PruneBackups(
 	if err != nil || len(ids) <= keptCount {
 		return 0, err
 	}
-	chunkNames, err := repository.Store.ListObjects(ctx, chunkCollection)
+	chunkNames, err := repository.listNames(ctx, chunkCollection)
 	if err != nil {
 		return 0, err
 	}
@@ -53,7 +53,7 @@ func (repository Repository) PruneBackups(
 // DeleteUnusedChunks deletes the chunks of deleted and failed backups. It leaves them to a later call if another
 // writer is running. The caller must know that the key is the repository's.
 func (repository Repository) DeleteUnusedChunks(ctx context.Context) error {
-	chunkNames, err := repository.Store.ListObjects(ctx, chunkCollection)
+	chunkNames, err := repository.listNames(ctx, chunkCollection)
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func checkRunningWriterKeepsChunks(t *testing.T, target Repository) {
 		return compareBackup(t, target, id, space)
 	}))
 	pruneRepository(t, target, 1)
-	if names := testutil.Must(target.Store.ListObjects(t.Context(), chunkCollection)); len(names) != 4 {
+	if names := testutil.Must(target.listNames(t.Context(), chunkCollection)); len(names) != 4 {
 		t.Errorf("chunks are %v after the writer has ended, expected its 4", names)
 	}
 }
@@ -69,7 +69,7 @@ func checkUnlockedWriterKeepsChunks(t *testing.T, target Repository) {
 	pruneRepository(t, target, 2)
 	testutil.Must(writer.Commit(ctx))
 	testutil.RequireNoError(t, compareBackup(t, target, runningID, space))
-	if names := testutil.Must(target.Store.ListObjects(ctx, chunkCollection)); len(names) != 4 {
+	if names := testutil.Must(target.listNames(ctx, chunkCollection)); len(names) != 4 {
 		t.Errorf("chunks are %v, expected the running writer's 4, and none of the 2 failed writers", names)
 	}
 }
@@ -78,7 +78,7 @@ func TestWriterWhoseLockExpiresLeavesNoIndex(t *testing.T) {
 	ctx, target := t.Context(), newRepository(t)
 	err := target.WriteLocked(ctx, func(id string) error {
 		writer, _ := startBackup(t, target, id, nil)
-		renewalName := testutil.Must(target.Store.ListObjects(ctx, lockCollection))[1]
+		renewalName := testutil.Must(target.listNames(ctx, lockCollection))[1]
 		testutil.RequireNoError(t, target.Store.DeleteObject(ctx, "locks/"+renewalName))
 		testutil.RequireNoError(t, target.Store.PutObject(ctx, "locks/"+id+"."+NewID(time.Now().Add(-lockTimeout)), markerContent))
 		if testutil.Must(target.revokeExpiredLocks(ctx)) {
@@ -90,7 +90,7 @@ func TestWriterWhoseLockExpiresLeavesNoIndex(t *testing.T) {
 	testutil.RequireErrorText(t, err, "was not renewed")
 	testutil.RequireNoError(t, target.DeleteUnusedChunks(ctx))
 	for _, collection := range []string{indexCollection, chunkCollection, lockCollection} {
-		if names := testutil.Must(target.Store.ListObjects(ctx, collection)); len(names) > 0 {
+		if names := testutil.Must(target.listNames(ctx, collection)); len(names) > 0 {
 			t.Errorf("%s has %v, expected nothing", collection, names)
 		}
 	}
@@ -124,7 +124,7 @@ func TestPruningCountsOnlyCompleteBackups(t *testing.T) {
 	if remaining := testutil.Must(target.ListIDs(ctx)); !slices.Equal(remaining, ids[kept:]) {
 		t.Errorf("indexes are %v, expected %v", remaining, ids[kept:])
 	}
-	if names := testutil.Must(target.Store.ListObjects(ctx, chunkCollection)); len(names) != 4*(newest-old)-1 {
+	if names := testutil.Must(target.listNames(ctx, chunkCollection)); len(names) != 4*(newest-old)-1 {
 		t.Errorf("%d chunks remain, expected those of every remaining index", len(names))
 	}
 }

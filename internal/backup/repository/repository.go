@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
 	"strings"
 	"time"
 
@@ -35,6 +36,17 @@ const (
 	indexCollection = "indexes"
 	chunkCollection = "chunks"
 )
+
+// idPattern matches a result of [NewID], also with lockedIDSuffix.
+const idPattern = `[0-9]{8}-[0-9]{9}-[a-z0-9]{6}`
+
+// namePatterns match the base names that a repository writes, by collection. Every other object is ignored.
+var namePatterns = map[string]*regexp.Regexp{
+	indexCollection:   regexp.MustCompile(`^` + idPattern + `$`),
+	chunkCollection:   regexp.MustCompile(`^` + idPattern + `\.[0-9a-f]{64}$`),
+	lockCollection:    regexp.MustCompile(`^` + idPattern + `(\.` + idPattern + `)?$`),
+	appliedCollection: regexp.MustCompile(`^` + idPattern + `\.[a-z0-9-]+$`),
+}
 
 // markerContent is the content of an object of which only the name matters. Some S3 servers mishandle an empty one.
 var markerContent = []byte{'\n'}
@@ -63,9 +75,13 @@ func parseIDTime(id string) time.Time {
 	return parsed
 }
 
+func (repository Repository) listNames(ctx context.Context, collection string) ([]string, error) {
+	return repository.Store.ListObjects(ctx, collection, namePatterns[collection])
+}
+
 // ListIDs returns the IDs of the complete backups, oldest first.
 func (repository Repository) ListIDs(ctx context.Context) ([]string, error) {
-	return repository.Store.ListObjects(ctx, indexCollection)
+	return repository.listNames(ctx, indexCollection)
 }
 
 // ReadIndex reads and authenticates the index of a backup.
@@ -144,7 +160,7 @@ func (repository Repository) writeObject(ctx context.Context, name string, conte
 // a wrong key.
 func (repository Repository) CanDecryptChunks(ctx context.Context) (bool, error) {
 	const maxChunkCount = 8
-	names, err := repository.Store.ListObjects(ctx, chunkCollection)
+	names, err := repository.listNames(ctx, chunkCollection)
 	for _, name := range names[max(0, len(names)-maxChunkCount):] {
 		if _, err := repository.readObject(ctx, path.Join(chunkCollection, name)); !IsDamage(err) {
 			return err == nil, err

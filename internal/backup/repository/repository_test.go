@@ -74,7 +74,7 @@ func TestRepositoryInEachStore(t *testing.T) {
 		location := s3test.StartServer(t)
 		runRepositoryTests(t, location)
 		t.Setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
-		_, err := testutil.Must(objectstore.Open(location)).ListObjects(t.Context(), indexCollection)
+		_, err := testutil.Must(objectstore.Open(location)).ListObjects(t.Context(), indexCollection, namePatterns[indexCollection])
 		testutil.RequireErrorText(t, err, "signature")
 	})
 }
@@ -100,7 +100,7 @@ func checkIncrementalBackups(t *testing.T, target Repository) {
 
 	pruneRepository(t, target, 1)
 	ids := testutil.Must(target.ListIDs(t.Context()))
-	chunkCount := len(testutil.Must(target.Store.ListObjects(t.Context(), chunkCollection)))
+	chunkCount := len(testutil.Must(target.listNames(t.Context(), chunkCollection)))
 	expectedCount := len(ListChunks(second))
 	if !slices.Equal(ids, []string{second.Id}) || chunkCount != expectedCount {
 		t.Errorf("pruning left backups %v and %d chunks, expected %s and %d", ids, chunkCount, second.Id, expectedCount)

@@ -108,7 +108,7 @@ func (writer *Writer) storeChunk(ctx context.Context, chunk *statev1.ChunkRefere
 
 // Commit checks that the store has every chunk, and writes the index. It returns the size of all uploads.
 func (writer *Writer) Commit(ctx context.Context) (uploadedBytes int64, err error) {
-	storedNames, err := writer.repository.Store.ListObjects(ctx, chunkCollection)
+	storedNames, err := writer.repository.listNames(ctx, chunkCollection)
 	if err != nil {
 		return 0, err
 	}

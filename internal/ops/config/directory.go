@@ -8,10 +8,32 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
 
 	"github.com/gofrs/flock"
 )
+
+// portableNamePattern matches the name of every file that Pomona and its storage engine keep. It excludes the directories
+// that file systems and storage appliances add, such as lost+found, @eaDir, #recycle and .snapshot.
+var portableNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// ListNames returns the names in directory that match namePattern, in ascending order.
+//
+// namePattern must match, from ^ to $, only the names that the caller writes. File systems, storage appliances and desktops
+// add entries of their own to any directory, and some of those cannot be read. ListNames accesses no entry.
+func ListNames(directory string, namePattern *regexp.Regexp) ([]string, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(0)
+	names = slices.DeleteFunc(names, func(name string) bool { return !namePattern.MatchString(name) })
+	slices.Sort(names)
+	return names, err
+}
 
 // CreatePrivateDirectory creates a directory that only this user can enter, or checks an existing one.
 func CreatePrivateDirectory(path string) error {
@@ -57,12 +79,12 @@ func restrictDirectory(path string, changeMode func(string, fs.FileMode) error) 
 	}
 	slog.Warn("other users can enter the directory; run 'chmod o=' on it as its owner", "path", path, "mode", info.Mode())
 	syscall.Umask(syscall.Umask(0o077) | 0o007)
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		// A symbolic link has no mode of its own, and an entry such as lost+found is not this user's.
-		if info, infoErr := entry.Info(); infoErr == nil && info.Mode()&os.ModeSymlink == 0 && info.Mode()&0o007 != 0 &&
-			int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
-			err = errors.Join(err, changeMode(filepath.Join(path, entry.Name()), info.Mode()&^0o007))
+	names, err := ListNames(path, portableNamePattern)
+	for _, name := range names {
+		// A symbolic link has no mode of its own.
+		if info, infoErr := os.Lstat(filepath.Join(path, name)); infoErr == nil && info.Mode()&os.ModeSymlink == 0 &&
+			info.Mode()&0o007 != 0 && int(getStatus(info).Uid) == os.Geteuid() {
+			err = errors.Join(err, changeMode(filepath.Join(path, name), info.Mode()&^0o007))
 		}
 	}
 	return err
@@ -75,7 +97,7 @@ func CheckPrivatePath(path string) error {
 	if err != nil {
 		return err
 	}
-	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
+	if owner := getStatus(info).Uid; int(owner) != os.Geteuid() {
 		return fmt.Errorf("%s belongs to user ID %d, expected this process's %d: run the command as its owner", path, owner, os.Geteuid())
 	}
 	if mode := info.Mode().Perm(); mode&0o077 != 0 {

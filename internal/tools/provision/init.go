@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
@@ -99,10 +100,14 @@ func Init(directory string, description *Description) (*Inventory, error) {
 	return inventory, checkIssuers(configs, deployment)
 }
 
+// deploymentNamePattern matches the entries of a deployment's directory, and those of its directory of keys.
+var deploymentNamePattern = regexp.MustCompile(`^(keys|machines|data|[^.].*\.(toml|json|key|crt))$`)
+
+// checkEmptyDirectory keeps a new deployment from mixing with the files of another. It ignores every other entry.
 func checkEmptyDirectory(directory string) error {
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+	if names, _ := config.ListNames(directory, deploymentNamePattern); len(names) > 0 {
 		return fmt.Errorf("%s has %s but no %s, expected an empty directory or one that pomona init completed",
-			directory, entries[0].Name(), inventoryFileName)
+			directory, names[0], inventoryFileName)
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ func loadConfigs(directory string, inventory *Inventory) map[string]*config.Conf
 
 func TestInitWritesEachMachineItsOwnValidFiles(t *testing.T) {
 	directory := t.TempDir()
+	testutil.AddForeignEntries(t, directory)
 	inventory := testutil.Must(initFromText(directory, sampleText))
 	configs := loadConfigs(directory, inventory)
 	if len(configs) != 21 || inventory.ReplicaCount != 5 || inventory.TrusteeCount != 7 {

@@ -10,10 +10,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 // The writer lock is an exclusive flock on the file at path + writerLockSuffix. A waiter preempts a suspended holder:
@@ -134,16 +135,4 @@ func (store *store) clearWriterInode() error {
 	return err
 }
 
-// removeTemporarySnapshots relies on the names that config.ReplaceFiles gives its temporary files.
-func (store *store) removeTemporarySnapshots() error {
-	directory := filepath.Dir(store.path)
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if suffix, found := strings.CutPrefix(entry.Name(), "."+filepath.Base(store.path)); found && strings.Trim(suffix, "0123456789") == "" {
-			if removeErr := os.Remove(filepath.Join(directory, entry.Name())); !errors.Is(removeErr, fs.ErrNotExist) {
-				err = cmp.Or(err, removeErr)
-			}
-		}
-	}
-	return err
-}
+func (store *store) removeTemporarySnapshots() error { return config.RemovePendingFiles(store.path) }

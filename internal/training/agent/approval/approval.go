@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -35,6 +36,9 @@ const (
 	lockFileName   = "approvals.lock"
 	maxRecordBytes = 4 << 10
 )
+
+// recordNamePattern matches a valid study name with fileSuffix, and so not the "._STUDY.approval" that macOS adds.
+var recordNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}\.approval$`)
 
 var (
 	// ErrNotApproved means that the study was never approved, is revoked, or is approved under another hash.
@@ -202,19 +206,17 @@ func (store *Store) CheckApproval(study string, hash Hash) (Record, error) {
 
 // ListRecords returns every record, the revoked ones included.
 func (store *Store) ListRecords() ([]Record, error) {
-	entries, err := os.ReadDir(store.directory)
+	names, err := config.ListNames(store.directory, recordNamePattern)
 	if err != nil {
 		return nil, err
 	}
 	records := []Record{}
-	for _, entry := range entries {
-		if study, isRecord := strings.CutSuffix(entry.Name(), fileSuffix); isRecord {
-			record, err := store.readRecord(study)
-			if err != nil {
-				return nil, err
-			}
-			records = append(records, record)
+	for _, name := range names {
+		record, err := store.readRecord(strings.TrimSuffix(name, fileSuffix))
+		if err != nil {
+			return nil, err
 		}
+		records = append(records, record)
 	}
 	return records, nil
 }
@@ -222,19 +224,17 @@ func (store *Store) ListRecords() ([]Record, error) {
 // UpgradeRecords rewrites each record that is not suspended, which gives one of format_version 1 its file_id, and a
 // revocation its marker. A record that fails does not stop the others.
 func (store *Store) UpgradeRecords() error {
-	entries, err := os.ReadDir(store.directory)
-	for _, entry := range entries {
-		if study, isRecord := strings.CutSuffix(entry.Name(), fileSuffix); isRecord {
-			_, writeErr := store.replaceRecord(func() (Record, error) {
-				record, err := store.readRecord(study)
-				if record.IsSuspended {
-					return Record{}, ErrNotApproved
-				}
-				return record, err
-			})
-			if !errors.Is(writeErr, ErrNotApproved) {
-				err = errors.Join(err, writeErr)
+	names, err := config.ListNames(store.directory, recordNamePattern)
+	for _, name := range names {
+		_, writeErr := store.replaceRecord(func() (Record, error) {
+			record, err := store.readRecord(strings.TrimSuffix(name, fileSuffix))
+			if record.IsSuspended {
+				return Record{}, ErrNotApproved
 			}
+			return record, err
+		})
+		if !errors.Is(writeErr, ErrNotApproved) {
+			err = errors.Join(err, writeErr)
 		}
 	}
 	return err

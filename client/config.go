@@ -45,7 +45,7 @@ func (deployment *Deployment) EncodeManifest() []byte {
 }
 
 // ParseDeployment verifies the content of a manifest file. An Agent or Ledger of the result stores each newer manifest, and
-// resumes from it after a restart: in Config.AccountDirectory, or else ReceiptDirectory, or else pomona in [os.UserConfigDir].
+// resumes from it after a restart: in Config.AccountDirectory, or else pomona in [os.UserConfigDir].
 // The first one also stores the ledger's identity there, so that a second ledger refuses the program.
 func ParseDeployment(manifestJSON []byte) (*Deployment, error) {
 	manifest, err := identity.ParseManifest(manifestJSON)
@@ -73,11 +73,9 @@ type Config struct {
 	LedgerAddresses []string
 	// Proxy is an HTTP proxy for every connection. If it is nil, HTTPS_PROXY applies.
 	Proxy *url.URL
-	// ReceiptDirectory is where a Ledger keeps its receipts of enrollments, withdrawals, merges and stops, which a restore
-	// of the ledger replays. The default is pomona/receipts/DEPLOYMENT_ID in [os.UserConfigDir].
+	// Deprecated: No call writes a receipt. If AccountDirectory is empty, the newest manifest is still stored here.
 	ReceiptDirectory string
-	// DiscardReceipts writes none, so that a restore can undo the calls. It is for synthetic patients, for whom it saves
-	// about 30 bytes of disk each; see journal/backup-and-restore.md.
+	// Deprecated: No call writes a receipt, so this has no effect.
 	DiscardReceipts bool
 
 	// The remaining fields are optional and, except for AccountDirectory, DiscardAccount and Logger, apply only to an Agent.
@@ -138,8 +136,6 @@ func LoadConfig(path string) (Config, error) {
 		RelayAddresses:   loaded.RelayAddresses,
 		AccountDirectory: agentTable.AccountDirectory,
 		StrictAccount:    agentTable.StrictAccount,
-
-		ReceiptDirectory: loaded.GetReceiptDirectory(),
 		approvals:        approvals,
 	}, nil
 }

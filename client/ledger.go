@@ -21,7 +21,6 @@ import (
 type Ledger struct {
 	pomonav1connect.LedgerServiceClient
 
-	receipts         receiptWriter
 	tokenAccount     *tokenAccount
 	closeConnections func()
 }
@@ -41,7 +40,7 @@ func NewLedger(config Config) (*Ledger, error) {
 	// This error also fails NewAgent, so there is then no account in which to record tokens.
 	accountDirectory, _ := config.getAccountDirectory(local.GetPrincipal().Role)
 	tokenAccount := newTokenAccount(accountDirectory, config.AccountDirectory == "", local)
-	return &Ledger{service, newReceiptWriter(config, local), tokenAccount, func() {
+	return &Ledger{service, tokenAccount, func() {
 		tokenAccount.closeAccount()
 		stopFollowing()
 		config.storeManifest()

@@ -22,7 +22,6 @@ func (config Config) getManifestPath() string {
 	if directory == "" || config.Deployment.source != nil {
 		return ""
 	}
-	// A restore ignores the files of a receipt directory whose names start with a period.
 	return filepath.Join(directory, fmt.Sprintf(".%s.manifest", config.Deployment.manifests.GetManifest().DeploymentID))
 }
 
@@ -45,7 +44,7 @@ func (deployment *Deployment) adoptStoredManifest(path string) error {
 // before its first use. A caller with synthetic patients stores none in the user's configuration directory.
 func (deployment *Deployment) loadLedgerPin(caller Config) {
 	deployment.loadPinOnce.Do(func() {
-		path, isSynthetic := caller.getManifestPath(), caller.DiscardReceipts || caller.DiscardAccount
+		path, isSynthetic := caller.getManifestPath(), caller.DiscardAccount || caller.DiscardReceipts
 		if path == "" || isSynthetic && cmp.Or(caller.AccountDirectory, caller.ReceiptDirectory) == "" {
 			return
 		}

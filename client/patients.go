@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -22,9 +23,20 @@ const (
 // Token is a patient's pseudonym, an array of 32 bytes. It prints as a placeholder.
 type Token = patient.Token
 
-// PatientIndex is the number that the ledger gives a patient at enrollment. It never names another patient, but
-// a restore retires it if neither the backup nor a receipt has the enrollment.
+// PatientIndex is the number that the ledger gives a patient at enrollment. It never names another patient.
 type PatientIndex = uint32
+
+// EnrollPatients enrolls one batch of patients; see [Ledger.EnrollTokens]. SharesPriorSpend defaults to false, for the
+// operator too.
+func (ledger *Ledger) EnrollPatients(
+	ctx context.Context, request *pomonav1.EnrollPatientsRequest,
+) (*pomonav1.EnrollPatientsResponse, error) {
+	if request != nil && request.SharesPriorSpend == nil {
+		request = proto.CloneOf(request)
+		request.SharesPriorSpend = new(false)
+	}
+	return ledger.LedgerServiceClient.EnrollPatients(ctx, request)
+}
 
 // SelectTokens returns the patients of a direct transaction, by token.
 func SelectTokens(tokens []Token) *pomonav1.PatientSelection {

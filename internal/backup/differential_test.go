@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -340,40 +338,5 @@ func (history *history) runGap() {
 	}
 	if patientCount := len(lostBudgets) - len(sharedValueTokens); usableCount < patientCount/3 {
 		t.Errorf("%d of %d patients are admitted, expected at least a third", usableCount, patientCount)
-	}
-}
-
-func TestRestoredLedgerNeverExceedsLostLedger(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			topology := localcluster.Topology{LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 2, AggregatorCount: 1}
-			history := &history{
-				fixture: startFixture(t, topology), random: rand.New(rand.NewPCG(seed, 1)),
-				tokensByIndex: map[patient.Index]client.Token{}, sharedValueRandom: rand.New(rand.NewPCG(seed, 2)),
-			}
-			for _, name := range []string{"admin", "hospital-0", "hospital-1"} {
-				caller := history.openLedger(name)
-				interrupter := &interruptingClient{LedgerServiceClient: caller.LedgerServiceClient}
-				caller.LedgerServiceClient = interrupter
-				history.callers, history.interrupters = append(history.callers, caller), append(history.interrupters, interrupter)
-			}
-			history.createPolicies(2)
-			history.tokens = history.startTraining()[:12]
-			history.runRandomCalls(20)
-			history.runSharedValueCalls()
-			history.createBackup()
-			history.createPolicies(3)
-			history.runGap()
-
-			// The second restore starts from the first one for an even seed, and from a backup otherwise.
-			history.startProcesses(history.Aggregators...)
-			testutil.Must(history.operator.SetStudyState(t.Context(),
-				&pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_RUNNING}))
-			if seed%2 == 1 {
-				history.createBackup()
-			}
-			history.runGap()
-		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -69,99 +68,6 @@ func (load *transactionLoad) stopLoad() {
 	load.running.Wait()
 }
 
-func TestRestoreAfterLossUnderLoad(t *testing.T) {
-	cluster := startFixture(t, localcluster.Topology{ShardCount: *shardCount, AggregatorCount: 1})
-	load := cluster.startLoad(cluster.enrollTokens("standard", makeTokens("bulk", *patientCount)))
-	held, recorded, declared := makeTokens("held", 4), makeTokens("recorded", 4), makeTokens("declared", 1)
-	withdrawn, lateWithdrawn := makeTokens("withdrawn", 1), makeTokens("late withdrawn", 1)
-	late, lateDeclared, latePolicy := makeTokens("late", 8), makeTokens("late declared", 1), makeTokens("late policy", 4)
-	cluster.enrollTokens("standard", slices.Concat(held, recorded, declared, withdrawn))
-	cohort := cluster.startTraining()
-	cluster.waitForNextModel()
-	cluster.createBackup()
-	testutil.Must(cluster.reserveLargeCost("held", held))
-	cluster.createBackup()
-
-	// The recorded part of the gap.
-	cluster.createPolicy("late")
-	lostIndexes := slices.Concat(cluster.enrollTokens("standard", late), cluster.enrollTokens("late", latePolicy))
-	cluster.chargeLargeCost("recorded", slices.Concat(recorded, late, latePolicy))
-	cluster.waitForNextModel()
-	cluster.waitForNextModel()
-	recordedLoadCount := load.committedCount.Load()
-	cluster.saveOutput("audit.jsonl", "hospital-1", "audit", "export")
-
-	// The unrecorded part.
-	cluster.commitTransaction("held")
-	// The export ends only when it has caught up with the log, which this load can extend faster than it is printed.
-	load.pauseMutex.Lock()
-	resumeLoad := sync.OnceFunc(load.pauseMutex.Unlock)
-	defer resumeLoad()
-	cluster.saveOutput("access.jsonl", "auditor", "audit", "access")
-	resumeLoad()
-	cluster.enrollTokens("standard", lateWithdrawn)
-	cluster.enrollTokens("standard", slices.Concat(declared, lateDeclared), 3*largeCostUnits, 3*largeCostUnits)
-	cluster.withdrawConsent(withdrawn[0])
-	cluster.withdrawConsent(lateWithdrawn[0])
-	cluster.waitForNextModel()
-	cluster.killProcesses(slices.Concat(cluster.LedgerNodes, cluster.Aggregators)...)
-	lossTime := time.Now()
-	load.stopLoad()
-
-	// The truth is what the lost disks contain.
-	cluster.startProcesses(cluster.LedgerNodes...)
-	cluster.waitForRecovery()
-	tokens := slices.Concat(held, recorded, declared, withdrawn, lateWithdrawn, late, lateDeclared, latePolicy, cohort[:9])
-	var trueBudgets []*pomonav1.GetBudgetResponse
-	for _, token := range tokens {
-		trueBudgets = append(trueBudgets, cluster.getBudget(token))
-	}
-	trueStudy, trueColumns := cluster.getStudy(), cluster.listRemainingUnits()
-	cluster.killProcesses(cluster.LedgerNodes...)
-	cluster.eraseDisks(cluster.LedgerNodes...)
-
-	startTime := time.Now()
-	report := testutil.Must(cluster.prepareRestore("--audit-log=audit.jsonl", "--access-log=access.jsonl",
-		"--lost-at="+lossTime.Format(time.RFC3339Nano),
-		fmt.Sprint("--unrecorded-share=", loadShare*float64(load.startedCount.Load()-recordedLoadCount))))
-	cluster.restoreNodes(report.RestoreID, cluster.LedgerNodes...)
-	t.Logf("restored in %v, after %d background transactions", time.Since(startTime), load.committedCount.Load())
-	if report.RecordedRoundCount == 0 || report.ChargedHoldCount == 0 || report.ReplayedWithdrawalCount != 2 {
-		t.Errorf("report is %+v, expected recorded rounds, holds and 2 withdrawals", report)
-	}
-	cluster.checkColumns(trueColumns, report.PatientCount)
-	usageBefore := cluster.GetUsage()
-	cluster.createBackup()
-	t.Logf("the idle cluster used %v of CPU during a backup", cluster.GetUsage().CPUTime-usageBefore.CPUTime)
-	testutil.Must(cluster.runOnRepository("admin", "backup", "verify"))
-
-	// The hospital imports again, in another order and without the prior spend.
-	cluster.createPolicy("other")
-	cluster.createPolicy("late")
-	cluster.enrollTokens("standard", slices.Concat(lateDeclared, lateWithdrawn))
-	latePolicyIndexes := cluster.enrollTokens("late", latePolicy)
-	if indexes := append(cluster.enrollTokens("standard", late), latePolicyIndexes...); !slices.Equal(indexes, lostIndexes) {
-		t.Errorf("the gap's patients have indexes %v, expected the lost ledger's %v", indexes, lostIndexes)
-	}
-	for position, token := range tokens {
-		restored, truth := cluster.getBudget(token), trueBudgets[position]
-		if restored.CommittedUnits < truth.CommittedUnits || restored.ConsentWithdrawn != truth.ConsentWithdrawn {
-			t.Errorf("budget at position %d is %v, and the truth is %v", position, restored, truth)
-		}
-	}
-	if _, err := cluster.reserveLargeCost("recorded", recorded); client.GetErrorReason(err) != reasonConflict {
-		t.Errorf("reusing a recorded key returned %v, expected a conflict", err)
-	}
-	cluster.commitTransaction("recorded")
-	reservation := testutil.Must(cluster.reserveLargeCost("new", slices.Concat(withdrawn, lateWithdrawn, late)))
-	if !slices.Equal(reservation.DeniedPositions, []uint32{0, 1}) {
-		t.Errorf("denied positions are %v, expected only the withdrawn patients", reservation.DeniedPositions)
-	}
-	cluster.commitTransaction("new")
-	cluster.checkTrainingContinues(trueStudy)
-	testutil.Must(cluster.runCommand("hospital-1", "audit", "verify", "audit.jsonl", "--live"))
-}
-
 const reasonConflict = pomonav1.ErrorReason_ERROR_REASON_CONFLICT
 
 // checkColumns compares every slot of the lost ledger with the restored one.
@@ -218,80 +124,6 @@ func (cluster *fixture) checkTrainingContinues(trueStudy *pomonav1.Study) {
 			return group.ReservationCount > 0
 		})
 	})
-}
-
-func TestRestoreRefusesUnsafeStepsAndExcludesSurvivors(t *testing.T) {
-	topology := localcluster.Topology{ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: localcluster.NoAggregators}
-	cluster, tokens := startFixture(t, topology), makeTokens("patient", 2)
-	nodes, survivor := cluster.LedgerNodes, cluster.LedgerNodes[2]
-	cluster.enrollTokens("standard", tokens)
-	backupID := cluster.createBackup()
-	cluster.withdrawConsent(tokens[1])
-	cluster.createPolicy("lost")
-	cluster.chargeLargeCost("recorded", tokens[:1])
-	cluster.saveOutput("first.jsonl", "auditor", "audit", "export")
-	cluster.chargeLargeCost("unrecorded", tokens[:1])
-	cluster.saveOutput("unused.jsonl", "auditor", "audit", "export")
-
-	_, err := cluster.prepareRestore("--unrecorded-share=0.05")
-	testutil.RequireErrorText(t, err, "stop every node")
-	cluster.killProcesses(nodes...)
-	cluster.eraseDisks(nodes[:2]...)
-	_, err = cluster.runOnRepository("admin", "restore", "prepare", "--unrecorded-share=1", "--unrecorded-patients=0")
-	testutil.RequireErrorText(t, err, "the receipts of _operator,hospital-0,")
-	_, err = cluster.prepareRestore("--unrecorded-share=NaN")
-	testutil.RequireErrorText(t, err, "expected 0 to 1")
-	_, err = cluster.prepareRestore("--unrecorded-share=0", "--lost-at=2020-01-01T00:00:00Z")
-	testutil.RequireErrorText(t, err, "but the ledger was running")
-	cluster.setRestoreID(nodes[0], backupID)
-	_, err = cluster.runOnRepository(nodes[0].Name, "restore", "apply")
-	testutil.RequireErrorText(t, err, "gap is not covered")
-	_, err = cluster.runCommand(nodes[0].Name, "ledger", "init")
-	testutil.RequireErrorText(t, err, "the cluster is not new")
-
-	// A record that is in two copies is charged once.
-	restoreID := testutil.Must(cluster.prepareRestore(
-		"--unrecorded-share=0.05", "--audit-log=first.jsonl", "--audit-log=first.jsonl")).RestoreID
-	cluster.setRestoreID(survivor, restoreID)
-	_, err = cluster.runCommand(survivor.Name, "ledger", "run")
-	testutil.RequireErrorText(t, err, "it belongs to node 3 of deployment")
-	reinstallDisk := cluster.removeDisk(survivor)
-	cluster.restoreNodes(restoreID, nodes...)
-	expectedUnits := cluster.getBudget(tokens[0]).CommittedUnits
-	if expectedUnits/unitsPerRDP != 400+450 {
-		t.Errorf("committed_units is %d, expected the recorded 400 and the stated 450", expectedUnits)
-	}
-
-	// The old node 3 starts, with a longer log and more policies. It is then replaced by an empty node.
-	cluster.killProcesses(survivor)
-	reinstallDisk()
-	cluster.setRestoreID(survivor, "")
-	cluster.checkSurvivorIsExcluded(survivor, tokens[0], expectedUnits)
-	cluster.eraseDisks(survivor)
-	cluster.setRestoreID(survivor, restoreID)
-	cluster.startProcesses(survivor)
-	cluster.waitForRecovery()
-
-	// A second loss.
-	cluster.saveOutput("second.jsonl", "auditor", "audit", "export")
-	cluster.createBackup()
-	cluster.killProcesses(nodes...)
-	_, err = cluster.runOnRepository(nodes[0].Name, "restore", "apply")
-	testutil.RequireErrorText(t, err, "could roll the ledger back")
-	cluster.eraseDisks(nodes...)
-	_, err = cluster.prepareRestore(backupID, "--unrecorded-share=0", "--audit-log=second.jsonl")
-	testutil.RequireErrorText(t, err, "start from backup "+restoreID)
-	_, err = cluster.prepareRestore("--unrecorded-share=0", "--audit-log=unused.jsonl")
-	testutil.RequireErrorText(t, err, "differs from that of the backup")
-	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0.01")).RestoreID, nodes...)
-	tokens = append(tokens, makeTokens("new", 1)...)
-	cluster.enrollTokens("standard", tokens)
-	for position, token := range tokens {
-		budget := cluster.getBudget(token)
-		if budget.CommittedUnits != expectedUnits+capacityUnits/100 || budget.ConsentWithdrawn != (position == 1) {
-			t.Errorf("budget at position %d is %v, expected the charges of both gaps", position, budget)
-		}
-	}
 }
 
 func (cluster *fixture) checkSurvivorIsExcluded(

@@ -2,12 +2,9 @@ package backup_test
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -23,107 +20,6 @@ func (cluster *fixture) exportLogs() []string {
 	cluster.saveOutput("audit.jsonl", "auditor", "audit", "export")
 	cluster.saveOutput("access.jsonl", "auditor", "audit", "access")
 	return []string{"--audit-log=audit.jsonl", "--access-log=access.jsonl", "--unrecorded-share=0"}
-}
-
-// The calls on LedgerServiceClient leave no receipt with their caller.
-func TestRestoreUsesOrRefusesLoggedCalls(t *testing.T) {
-	t.Parallel()
-	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 4)
-	kept, duplicate, receipted, unnamed := tokens[0], tokens[1], tokens[2], tokens[3]
-	cluster.enrollTokens("standard", tokens[:2])
-	cluster.createBackup()
-	cluster.enrollTokens("standard", []client.Token{receipted})
-	hospital := cluster.hospital.LedgerServiceClient
-	testutil.Must(hospital.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: unnamed[:]}))
-	testutil.Must(hospital.WithdrawPatients(ctx, &pomonav1.WithdrawPatientsRequest{Tokens: patient.JoinTokens(tokens[2:])}))
-	testutil.Must(cluster.operator.LedgerServiceClient.MergePatients(ctx,
-		&pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}))
-	flags := cluster.exportLogs()
-	cluster.destroyLedger()
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_ledger-1")))
-
-	_, err := cluster.prepareRestore(flags...)
-	testutil.RequireErrorText(t, err, "without a receipt by hospital-0")
-	testutil.RequireNoError(t, os.WriteFile(
-		filepath.Join(cluster.workDirectory, "withdrawn.csv"), []byte(hex.EncodeToString(unnamed[:])+"\n"), 0o600))
-	report := testutil.Must(cluster.prepareRestore(append(flags, "--withdrawals=withdrawn.csv")...))
-	if report.ReplayedWithdrawalCount != 2 || report.UnfinishedMergeCount != 1 {
-		t.Errorf("report is %+v, expected 2 withdrawals and 1 merge", report)
-	}
-	cluster.restoreNodes(report.RestoreID, cluster.LedgerNodes...)
-	cluster.enrollTokens("standard", tokens)
-	if denied := testutil.Must(cluster.reserveLargeCost("all", tokens)).DeniedPositions; len(denied) != len(tokens) {
-		t.Errorf("denied_positions is %v, expected every token", denied)
-	}
-}
-
-func TestGapPatientWithoutReceiptPaysUnderAnyPolicy(t *testing.T) {
-	t.Parallel()
-	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 2)
-	unnamed, conflicting := tokens[0], tokens[1]
-	// A large transaction exceeds this policy's ceiling, so its audit record has no cost for it.
-	testutil.Must(cluster.operator.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{
-		Name: "strict", Delta: 1e-5, Order: 2, MaxAllowanceShare: 0.1,
-		Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: 2 * largeCostUnits},
-	}))
-	cluster.createBackup()
-	for policy, token := range map[string]client.Token{"standard": unnamed, "strict": conflicting} {
-		request := &pomonav1.EnrollPatientsRequest{Policy: policy, Tokens: token[:]}
-		testutil.Must(cluster.hospital.LedgerServiceClient.EnrollPatients(ctx, request))
-	}
-	cluster.enrollTokens("standard", []client.Token{conflicting})
-	cluster.chargeLargeCost("large", []client.Token{unnamed})
-	flags := cluster.exportLogs()
-	cluster.destroyLedger()
-	cluster.restoreNodes(testutil.Must(cluster.prepareRestore(flags...)).RestoreID, cluster.LedgerNodes...)
-
-	cluster.enrollTokens("strict", []client.Token{unnamed})
-	if units := cluster.getBudget(unnamed).CommittedUnits; units < largeCostUnits {
-		t.Errorf("committed_units is %d, expected at least %d", units, largeCostUnits)
-	}
-	cluster.enrollTokens("standard", []client.Token{conflicting})
-	if policy := cluster.getBudget(conflicting).Policy.Name; policy != "strict" {
-		t.Errorf("policy is %s, expected the only one that no receipt refutes", policy)
-	}
-}
-
-func TestRestoreRecordsExcessAndKeepsFinishedMerge(t *testing.T) {
-	t.Parallel()
-	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 3)
-	overspent, kept, duplicate := tokens[0], tokens[1], tokens[2]
-	cluster.enrollTokens("standard", tokens, 0, 0, 7)
-	testutil.Must(cluster.operator.MergePatients(t.Context(), &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}))
-	cluster.createBackup()
-	cluster.chargeLargeCost("large", []client.Token{overspent})
-	cluster.enrollTokens("standard", []client.Token{overspent}, capacityUnits)
-	flags := append(cluster.exportLogs(), "--unrecorded-share=0.01")
-	cluster.destroyLedger()
-	cluster.restoreNodes(testutil.Must(cluster.prepareRestore(slices.Delete(flags, 2, 3)...)).RestoreID, cluster.LedgerNodes...)
-
-	if units := cluster.getBudget(overspent).ExcessPriorSpendUnits; units < largeCostUnits {
-		t.Errorf("excess_prior_spend_units is %d, expected at least %d", units, largeCostUnits)
-	}
-	merge := testutil.Must(cluster.operator.MergePatients(t.Context(), &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}))
-	if units := merge.Budget.CommittedUnits; units != capacityUnits/100+7 {
-		t.Errorf("committed_units is %d after a repeated merge, expected the gap's charge once, and 7", units)
-	}
-}
-
-func TestRestoreKeepsSaltKeyAndLoweredCeiling(t *testing.T) {
-	t.Parallel()
-	ctx, cluster, tokens := t.Context(), startFixture(t, singleNodeTopology), makeTokens("patient", 1)
-	cluster.enrollTokens("standard", tokens)
-	cluster.createBackup()
-	cluster.chargeLargeCost("first", tokens)
-	testutil.Must(cluster.operator.UpdatePolicy(ctx, &pomonav1.UpdatePolicyRequest{Name: "standard", MaxAllowanceShare: 0.01}))
-	flags := cluster.exportLogs()
-	cluster.destroyLedger()
-	cluster.restoreNodes(testutil.Must(cluster.prepareRestore(flags...)).RestoreID, cluster.LedgerNodes...)
-
-	cluster.commitTransaction("first")
-	if share := cluster.getBudget(tokens[0]).Policy.MaxAllowanceShare; share != 0.01 {
-		t.Errorf("max_allowance_share is %v, expected 0.01", share)
-	}
 }
 
 func TestRestoreCompletesTheAccessRecordOfAnOpenTransaction(t *testing.T) {
@@ -142,31 +38,6 @@ func TestRestoreCompletesTheAccessRecordOfAnOpenTransaction(t *testing.T) {
 	lost := testutil.Must(os.ReadFile(filepath.Join(cluster.workDirectory, "access.jsonl")))
 	if restored := testutil.Must(cluster.runCommand("auditor", "audit", "access")); string(restored) != string(lost) {
 		t.Errorf("the access log is\n%s\nexpected\n%s", restored, lost)
-	}
-}
-
-func TestRestoreKeepsAStudyStopped(t *testing.T) {
-	t.Parallel()
-	for _, hasReceipt := range []bool{true, false} {
-		cluster := startFixture(t, singleNodeTopology)
-		testutil.Must(cluster.createStudy())
-		cluster.createBackup()
-		request := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
-		flags := []string{"--unrecorded-share=0"}
-		if hasReceipt {
-			testutil.Must(cluster.operator.SetStudyState(t.Context(), request))
-		} else {
-			testutil.Must(cluster.operator.LedgerServiceClient.SetStudyState(t.Context(), request))
-			flags = cluster.exportLogs()
-		}
-		cluster.destroyLedger()
-		report := testutil.Must(cluster.prepareRestore(flags...))
-		cluster.restoreNodes(report.RestoreID, cluster.LedgerNodes...)
-		// Only the audit log shows that no round followed the backup.
-		if state := cluster.getStudy().State; state != request.State || (report.SkippedRoundCount > 0) != hasReceipt {
-			t.Errorf("with a receipt %v, the study is %v after %d skipped rounds", hasReceipt, state, report.SkippedRoundCount)
-		}
-		testutil.Must(cluster.runCommand("auditor", "audit", "verify"))
 	}
 }
 
@@ -213,55 +84,6 @@ func TestMergeFinishesAfterARestoreLostAStudy(t *testing.T) {
 	testutil.Must(cluster.runCommand("auditor", "audit", "verify"))
 }
 
-func TestRetryOfAnUnrecordedKeyIsNotCharged(t *testing.T) {
-	t.Parallel()
-	topology := singleNodeTopology
-	topology.DecisionGroupCount = 3
-	cluster, tokens := startFixture(t, topology), makeTokens("patient", 1)
-	cluster.enrollTokens("standard", tokens)
-	hashKey := strings.Repeat("5f", 32)
-	cluster.chargeLargeCost("in-backup", tokens)
-	cluster.createBackup()
-	cluster.chargeLargeCost("in-audit-log", tokens)
-	cluster.saveOutput("audit.jsonl", "auditor", "audit", "export")
-	cluster.chargeLargeCost("survey", tokens)
-	cluster.chargeLargeCost(hashKey, tokens)
-	cluster.destroyLedger()
-	report := testutil.Must(cluster.prepareRestore("--unrecorded-share=0.1", "--audit-log=audit.jsonl"))
-	cluster.restoreNodes(report.RestoreID, cluster.LedgerNodes...)
-	for key, expectedText := range map[string]string{
-		"in-backup": "has ended: committed", "in-audit-log": "has ended: committed",
-		"survey": "a restore lost its outcome", hashKey: "a restore lost its outcome",
-	} {
-		_, err := cluster.reserveLargeCost(key, tokens)
-		testutil.RequireErrorText(t, err, expectedText)
-	}
-	cluster.chargeLargeCost("new", tokens)
-	testutil.Must(cluster.runCommand("auditor", "audit", "verify", "audit.jsonl", "--live"))
-	if log := testutil.Must(cluster.runCommand("hospital-0", "audit", "export")); strings.Contains(string(log), hashKey) {
-		t.Error("the audit log has the key with the form of a token")
-	}
-}
-
-func TestResearcherReceiptsDoNotCoverTheOperator(t *testing.T) {
-	t.Parallel()
-	cluster := startFixture(t, singleNodeTopology)
-	researcherView := *cluster
-	researcherView.operator = cluster.openLedger("researcher")
-	testutil.Must(researcherView.createStudy())
-	cluster.createBackup()
-	request := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
-	testutil.Must(researcherView.operator.SetStudyState(t.Context(), request))
-	cluster.destroyLedger()
-	_, err := cluster.runOnRepository("admin", "restore", "prepare", "--unrecorded-share=0", "--unrecorded-patients=0",
-		"--receipts", filepath.Join(cluster.Directory, "receipts"))
-	testutil.RequireErrorText(t, err, "the receipts of _operator,")
-	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
-	if state := cluster.getStudy().State; state != request.State {
-		t.Errorf("the study is %v, expected %v", state, request.State)
-	}
-}
-
 func TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy(t *testing.T) {
 	t.Parallel()
 	cluster := startFixture(t, singleNodeTopology)
@@ -276,63 +98,6 @@ func TestRestoreIgnoresAResearchersStopOfAnotherOwnersStudy(t *testing.T) {
 	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
 	if state := cluster.getStudy().State; state != pomonav1.StudyState_STUDY_STATE_PAUSED {
 		t.Errorf("the study is %v, expected it to be paused", state)
-	}
-}
-
-func TestRestoreKeepsAStopWithoutTheResearchersReceipts(t *testing.T) {
-	t.Parallel()
-	cluster := startFixture(t, singleNodeTopology)
-	researcherView := *cluster
-	researcherView.operator = cluster.openLedger("researcher")
-	testutil.Must(researcherView.createStudy())
-	cluster.createBackup()
-	request := &pomonav1.SetStudyStateRequest{Study: studyName, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
-	testutil.Must(researcherView.operator.SetStudyState(t.Context(), request))
-	cluster.destroyLedger()
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", "_researcher")))
-	cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, cluster.LedgerNodes...)
-	if state := cluster.getStudy().State; state != request.State {
-		t.Errorf("the study is %v, expected %v", state, request.State)
-	}
-}
-
-// The policy "late" has ID 2 in the lost ledger. It gets ID 1 if a receipt restores it, and otherwise ID 3.
-func TestRestoreChargesAPolicyWhoseIDHasChanged(t *testing.T) {
-	t.Parallel()
-	for hasReceipt, expectedID := range map[bool]uint32{true: 1, false: 3} {
-		cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 4)
-		cluster.createBackup()
-		// The transaction exceeds this policy's ceiling, so that the recorded cost of ID 1 is not that of "late".
-		testutil.Must(cluster.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{
-			Name: "unused", Delta: 1e-5, Order: 2, MaxAllowanceShare: 0.1,
-			Allowance: &pomonav1.CreatePolicyRequest_CapacityUnits{CapacityUnits: 2 * largeCostUnits},
-		}))
-		cluster.createPolicy("late")
-		caller := cluster.hospital.LedgerServiceClient
-		if hasReceipt {
-			caller = cluster.hospital
-		}
-		request := &pomonav1.EnrollPatientsRequest{Policy: "late", Tokens: patient.JoinTokens(tokens)}
-		lostIndexes := testutil.Must(caller.EnrollPatients(t.Context(), request)).PatientIndexes
-		cluster.chargeLargeCost("recorded", tokens)
-		truth, flags := cluster.getBudget(tokens[0]), cluster.exportLogs()
-		cluster.destroyLedger()
-		cluster.restoreNodes(testutil.Must(cluster.prepareRestore(flags...)).RestoreID, cluster.LedgerNodes...)
-
-		for _, name := range []string{"other", "another", "late"} {
-			cluster.createPolicy(name)
-		}
-		indexes := cluster.enrollTokens("late", tokens)
-		isReused := slices.ContainsFunc(indexes, func(index uint32) bool { return slices.Contains(lostIndexes, index) })
-		if hasReceipt && !slices.Equal(indexes, lostIndexes) || !hasReceipt && isReused {
-			t.Errorf("with a receipt %v, the indexes are %v, and were %v", hasReceipt, indexes, lostIndexes)
-		}
-		for _, token := range tokens {
-			restored := cluster.getBudget(token)
-			if truth.Policy.Id != 2 || restored.Policy.Id != expectedID || restored.CommittedUnits < truth.CommittedUnits {
-				t.Errorf("with a receipt %v, budget is %v, expected policy ID %d and the spend of %v", hasReceipt, restored, expectedID, truth)
-			}
-		}
 	}
 }
 

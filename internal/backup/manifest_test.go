@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
@@ -41,32 +40,5 @@ func TestRestoreWithAnEarlierManifestFileKeepsRevocations(t *testing.T) {
 			t.Errorf("the restored node has manifest %d, expected %d", sequence, expectedSequence)
 		}
 		cluster.eraseDisks(cluster.LedgerNodes...)
-	}
-}
-
-func TestRestoreKeepsARevocationOfTheGap(t *testing.T) {
-	t.Parallel()
-	// Either party's receipts suffice.
-	for _, lostParty := range []string{"hospital-0", "_ledger-1"} {
-		cluster := startFixture(t, singleNodeTopology)
-		first, path := cluster.Deployment.GetManifest(), filepath.Join(cluster.Directory, "manifest.json")
-		cluster.createBackup()
-		second := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada"))
-		testutil.Must(cluster.hospital.PublishManifest(t.Context(), &pomonav1.PublishManifestRequest{Manifest: second.EncodeJSON()}))
-		cluster.killProcesses(cluster.Trustees...)
-		cluster.destroyLedger()
-		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, "receipts", lostParty)))
-
-		// The operator has a manifest file of its own, which no running process updates.
-		var file config.File
-		testutil.RequireNoError(t, config.DecodeTOML(testutil.Must(os.ReadFile(cluster.GetConfigPath("admin"))), &file))
-		file.ManifestPath = path + ".operator"
-		testutil.RequireNoError(t, os.WriteFile(file.ManifestPath, first.EncodeJSON(), 0o600))
-		testutil.RequireNoError(t, os.WriteFile(cluster.GetConfigPath("admin"), testutil.Must(file.EncodeTOML()), 0o600))
-		restoreID := testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID
-		index := testutil.Must(cluster.openRepository().ReadIndex(t.Context(), restoreID))
-		if sequence := testutil.Must(identity.ParseGzipManifest(index.Manifest)).Sequence; sequence != 2 {
-			t.Errorf("without the receipts of %s, the restore has manifest %d, expected 2", lostParty, sequence)
-		}
 	}
 }

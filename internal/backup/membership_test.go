@@ -6,14 +6,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
-	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -78,19 +76,6 @@ func prepareAfterNodeAddition(t *testing.T, lostParties ...string) backup.Report
 	return testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
 }
 
-func TestRestoreReportsAnAddedNodeWithoutTheOperatorsReceipts(t *testing.T) {
-	if nodeIDs := prepareAfterNodeAddition(t, "_ledger-2", "_operator").NodesWithoutReceipts; !slices.Equal(nodeIDs, []uint64{2}) {
-		t.Errorf("nodes_without_receipts is %v, expected node 2", nodeIDs)
-	}
-}
-
-func TestRestoreReportsAnAddedNodeWithoutReceipts(t *testing.T) {
-	report := prepareAfterNodeAddition(t, "_ledger-2")
-	if !slices.Equal(report.NodesWithoutReceipts, []uint64{2}) || report.PrecedesNodeReceipts {
-		t.Errorf("report is %+v, expected a warning about node 2 alone", report)
-	}
-}
-
 func TestPrepareAsksWhetherARestoreOfSecondVersionWasApplied(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := t.Context(), startFixture(t, singleNodeTopology)
@@ -141,40 +126,6 @@ func TestApplyAsRootKeepsTheOwnerOfTheDataDirectory(t *testing.T) {
 		}
 		return err
 	}))
-}
-
-func TestRestoreAcceptsAReplacementNode(t *testing.T) {
-	for name, testCase := range map[string]struct{ isInGap, isUnlisted bool }{
-		"in the gap":                     {isInGap: true},
-		"in the gap and unlisted":        {isInGap: true, isUnlisted: true},
-		"before the backup and unlisted": {isUnlisted: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			topology := singleNodeTopology
-			topology.StandbyNodeCount = 1
-			cluster := startFixture(t, topology)
-			replacement := cluster.LedgerNodes[1]
-			cluster.createBackup()
-			testutil.Must(cluster.runCommand("admin", "node", "replace", "1", "2="+replacement.Address))
-			if !testCase.isInGap {
-				testutil.Must(cluster.runOnRepository(replacement.Name, "backup", "create"))
-			}
-			// "pomona init" omits a machine that has left the description, and keeps its replacement a standby.
-			if testCase.isUnlisted {
-				var file config.File
-				testutil.RequireNoError(t, config.DecodeTOML(testutil.Must(os.ReadFile(replacement.ConfigPath)), &file))
-				file.Ledger.Nodes, file.Ledger.Placement = file.Ledger.Nodes[1:], nil
-				testutil.RequireNoError(t, os.WriteFile(replacement.ConfigPath, testutil.Must(file.EncodeTOML()), 0o600))
-			}
-			// The second restore starts from a backup whose placement has never had node 1.
-			for range 2 {
-				cluster.destroyLedger()
-				cluster.restoreNodes(testutil.Must(cluster.prepareRestore("--unrecorded-share=0")).RestoreID, replacement)
-				testutil.Must(cluster.runOnRepository(replacement.Name, "backup", "create"))
-			}
-		})
-	}
 }
 
 func TestPrepareRefusesOnePausedNodeOfAnUnreplicatedLedger(t *testing.T) {

@@ -60,21 +60,6 @@ func TestOnlyAnUnansweredMergeExpires(t *testing.T) {
 	}
 }
 
-func TestAddedNodesReceiptDirectoryMustPrecedeItsAddition(t *testing.T) {
-	stored, _ := receipt.NewNodeAddition(&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{{Id: 4}}}, nil)
-	stored.Time = time.Unix(100, 0)
-	state := &preparation{
-		backup: snapshot{index: &statev1.BackupIndex{}}, prepared: &statev1.BackupIndex{}, nodeReceipts: []receipt.Receipt{stored},
-	}
-	for creationSeconds, expected := range map[int64]bool{99: true, 101: false} {
-		directory := t.TempDir()
-		testutil.RequireNoError(t, receipt.CreateNodeDirectory(directory, receipt.FormatNodeParty(4), time.Unix(creationSeconds, 0)))
-		if actual := state.hasNodeReceipts([]string{directory}, 4); actual != expected {
-			t.Errorf("a directory of time %d covers an addition at 100: %v, expected %v", creationSeconds, actual, expected)
-		}
-	}
-}
-
 func TestEveryValueAfterABackupOfSecondVersionIsSeparate(t *testing.T) {
 	for _, isSecondVersion := range []bool{true, false} {
 		state := &preparation{

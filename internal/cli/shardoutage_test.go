@@ -123,7 +123,7 @@ func newOutageSession(t *testing.T, ledger *outageLedger, tokens []patient.Token
 	files := testutil.Must(localcluster.Open(localcluster.Options{Directory: directory}))
 	defer files.Close()
 	config := testutil.Must(client.LoadConfig(filepath.Join(directory, "hospital-0.toml")))
-	config.DiscardReceipts, config.AccountDirectory = true, ""
+	config.DiscardAccount, config.AccountDirectory = true, ""
 	// Close stops the manifest's follower, so ledger receives the only calls.
 	wrapper := testutil.Must(client.NewLedger(config))
 	wrapper.Close()

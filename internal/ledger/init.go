@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
@@ -75,9 +74,6 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) (
 // writeInitialFiles replaces the placement of an interrupted call.
 func writeInitialFiles(configuration *config.Config, initial *statev1.Placement) error {
 	if err := pinLayout(configuration); err != nil {
-		return err
-	}
-	if err := receipt.MarkFirstStart(configuration.Server.DataDirectory); err != nil {
 		return err
 	}
 	if err := manifestexchange.AdoptCopy(configuration, false, slog.Default()); err != nil {

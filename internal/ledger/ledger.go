@@ -159,7 +159,6 @@ func runNode(
 	callers := callerversion.NewGate(placements.GetClusterVersion, logger)
 	monitoring.Register(ctx, controller)
 	running.Go(func() { controller.FollowBacklog(backgroundCtx, host) })
-	receiptWriter := service.OpenReceiptWriter(configuration, logger)
 	groups := router.New(backgroundCtx, router.Options{
 		Host:       host,
 		Dialer:     dialer,
@@ -170,8 +169,6 @@ func runNode(
 		Callers:    callers,
 		Admission:  controller,
 		Logger:     logger,
-
-		HasStalledReceiptWrite: receiptWriter.HasStalledWrite,
 	})
 	policies = policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
 	members := &membership.Manager{
@@ -188,12 +185,9 @@ func runNode(
 	manifests := manifestexchange.New(configuration, groups, placements, logger)
 	running.Go(func() { manifests.Run(backgroundCtx) })
 
-	receipts, keyLog := service.NewReceiptInterceptor(configuration, receiptWriter, policies, placements, logger)
-	running.Go(func() { keyLog.Run(backgroundCtx) })
-
 	mux := http.NewServeMux()
 	servicePath, serviceHandler := service.NewHandler(
-		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller, receipts, keyLog)
+		backgroundCtx, configuration.Identity, dialer, groups, policies, members, manifests, controller)
 	mux.Handle(servicePath, manifests.WrapHandler(requireQuorumForCopies(groups, serviceHandler)))
 	peerPath, peerHandler := peerv1connect.NewPeerServiceHandler(peerService{groups, policies, members, manifests},
 		transport.NewHandlerOptions())

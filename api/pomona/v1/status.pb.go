@@ -395,8 +395,6 @@ type NodeStatus struct {
 	State     NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=pomona.v1.NodeState" json:"state,omitempty"`
 	// The most frequent first.
 	ShedWork []*ShedWork `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
-	// A write to the node's receipt_directory has been in progress for over 1 s.
-	ReceiptWriteStalled bool `protobuf:"varint,7,opt,name=receipt_write_stalled,json=receiptWriteStalled,proto3" json:"receipt_write_stalled,omitempty"`
 	// The version of the node's binary. Zero means 1 if the node is reachable.
 	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -473,13 +471,6 @@ func (x *NodeStatus) GetShedWork() []*ShedWork {
 		return x.ShedWork
 	}
 	return nil
-}
-
-func (x *NodeStatus) GetReceiptWriteStalled() bool {
-	if x != nil {
-		return x.ReceiptWriteStalled
-	}
-	return false
 }
 
 func (x *NodeStatus) GetVersion() uint32 {
@@ -745,7 +736,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\rServerVersion\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\x94\x02\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xe6\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -753,9 +744,8 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12*\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x120\n" +
-	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x122\n" +
-	"\x15receipt_write_stalled\x18\a \x01(\bR\x13receiptWriteStalled\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversion\"\xb9\x03\n" +
+	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversionJ\x04\b\a\x10\b\"\xb9\x03\n" +
 	"\vGroupStatus\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\x04kind\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12$\n" +

@@ -16,7 +16,7 @@ import (
 func writeDeclaration(t testing.TB) (directory, path string) {
 	directory = t.TempDir()
 	path = Receipt{}.MakePath(directory, "north")
-	testutil.RequireNoError(t, Location{Path: filepath.Dir(path)}.PrepareDirectory())
+	testutil.RequireNoError(t, os.Mkdir(filepath.Dir(path), 0o700))
 	testutil.RequireNoError(t, WriteReceipt(path, Receipt{
 		DeploymentID: "deployment", Digests: make([]byte, patient.DigestSize), PriorSpendUnits: []uint64{1<<63 + 1},
 		Details: Details{Enrollment: &Enrollment{Digests: make([]byte, patient.DigestSize), Indexes: []patient.Index{7}}},

@@ -39,11 +39,6 @@ type Merge struct {
 	IsCanceled func() bool
 }
 
-// UnverifiedTokensError wraps the error of a merge that failed before it had read both tokens, so one may be mistyped.
-type UnverifiedTokensError struct{ error }
-
-func (err UnverifiedTokensError) Unwrap() error { return err.error }
-
 // tokenBudget is the state of one token by itself, with its statement.
 type tokenBudget struct {
 	*pomonav1.GetBudgetResponse
@@ -57,7 +52,7 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 	record := &statev1.RecordMerge{KeptDigest: merge.KeptDigest, DuplicateDigest: merge.DuplicateDigest, Caller: merge.Caller}
 	named, err := protocol.readNamedTokens(ctx, record)
 	if err != nil {
-		return false, UnverifiedTokensError{err}
+		return false, err
 	}
 	if err := protocol.checkMergeDirection(ctx, merge, named[0], named[1]); err != nil {
 		return false, err

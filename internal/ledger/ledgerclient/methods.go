@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -347,19 +346,13 @@ func (client *Client) GetUploadCharge(
 func (client *Client) MergePatients(
 	ctx context.Context, request *pomonav1.MergePatientsRequest,
 ) (*pomonav1.MergePatientsResponse, error) {
-	var isSent atomic.Bool
 	sendMerge := func(node stub, ctx context.Context, request *pomonav1.MergePatientsRequest) (*pomonav1.MergePatientsResponse, error) {
 		if err := checkMergeVersion(ctx, node); err != nil {
 			return nil, err
 		}
-		isSent.Store(true)
 		return node.MergePatients(ctx, request)
 	}
-	response, err := callLedger(ctx, client, sendMerge, request, largeCall)
-	if err != nil && !isSent.Load() {
-		err = UnsentError{err}
-	}
-	return response, err
+	return callLedger(ctx, client, sendMerge, request, largeCall)
 }
 
 // WithdrawPatients calls LedgerService.WithdrawPatients.

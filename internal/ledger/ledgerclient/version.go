@@ -24,12 +24,6 @@ func (client *Client) requireClusterVersion(ctx context.Context, field string, m
 	return err
 }
 
-// UnsentError wraps the error of a merge that was sent to no node.
-type UnsentError struct{ error }
-
-// Unwrap returns the error of the version check.
-func (unsent UnsentError) Unwrap() error { return unsent.error }
-
 // checkMergeVersion precedes each merge that is sent to node. A node of version 2 would accept the merge that the
 // upgraded ones refuse, without the checks of version 3.
 func checkMergeVersion(ctx context.Context, node stub) error {

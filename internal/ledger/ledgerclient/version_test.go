@@ -1,7 +1,6 @@
 package ledgerclient
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -24,8 +23,5 @@ func TestNodeOfAnEarlierVersionGetsNoMerge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, err := new(fakeNodes).newClient().MergePatients(t.Context(), &pomonav1.MergePatientsRequest{})
 		testutil.RequireErrorText(t, err, "a merge needs cluster version 3")
-		if !errors.As(err, new(UnsentError)) {
-			t.Errorf("error is %v, expected an UnsentError", err)
-		}
 	})
 }

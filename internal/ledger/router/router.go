@@ -47,8 +47,6 @@ type Options struct {
 	Logger     *slog.Logger
 	// RestoreID is empty unless the cluster was restored from a backup.
 	RestoreID string
-	// HasStalledReceiptWrite must not block.
-	HasStalledReceiptWrite func() bool
 }
 
 // Router is safe for concurrent use. Its errors are API errors, and include a

@@ -91,7 +91,6 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 	}
 	response.Version, response.Callers = clusterversion.Current, router.options.Callers.ListServers()
 	response.ShedWork = router.options.Admission.ListShedWork()
-	response.ReceiptWriteStalled = router.options.HasStalledReceiptWrite()
 	for _, status := range router.options.Host.ListStatuses() {
 		if status.Role == replication.RoleRemoved {
 			continue

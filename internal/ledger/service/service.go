@@ -16,7 +16,6 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
@@ -54,7 +53,6 @@ type Service struct {
 	manifests   *manifestexchange.Exchange
 	coordinator *coordinator.Coordinator
 	admission   *admission.Controller
-	keyLog      *receipt.KeyLog
 	// definitionsByStudy maps the name of an existing study to its *studyDefinition.
 	definitionsByStudy sync.Map
 	// locatorsByGroup maps the sharding.GroupID of a decision group to its *locator.Locator.
@@ -70,7 +68,7 @@ type Service struct {
 func NewHandler(
 	ctx context.Context, nodeIdentity *identity.Identity, dialer *transport.Dialer, router *router.Router,
 	policies *policycache.Cache, members *membership.Manager, manifests *manifestexchange.Exchange,
-	controller *admission.Controller, receipts connect.Interceptor, keyLog *receipt.KeyLog,
+	controller *admission.Controller,
 ) (string, http.Handler) {
 	service := &Service{
 		identity:    nodeIdentity,
@@ -79,7 +77,6 @@ func NewHandler(
 		policies:    policies,
 		members:     members,
 		manifests:   manifests,
-		keyLog:      keyLog,
 		coordinator: coordinator.New(ctx, router),
 	}
 	service.probeClients = &probeClients{dialer: dialer}
@@ -89,7 +86,7 @@ func NewHandler(
 		service,
 		transport.NewHandlerOptions(),
 		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx), connect.UnaryInterceptorFunc(decodeLargeBody),
-			connect.UnaryInterceptorFunc(service.interceptCall), receipts),
+			connect.UnaryInterceptorFunc(service.interceptCall)),
 	)
 	limiter := newMemoryLimiter(withholdLargeBodies(handler), service.admission, roundMemoryBytes, finishingMemoryBytes, otherMemoryBytes)
 	return servicePath, service.admitBeforeReading(limiter)

@@ -63,7 +63,6 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{
 			Id: node.Id, State: node.State, Address: node.Address, Zone: node.Zone,
 			Reachable: isReachable, Version: description.GetVersion(), ShedWork: description.GetShedWork(),
-			ReceiptWriteStalled: description.GetReceiptWriteStalled(),
 		})
 		for _, replica := range description.GetReplicas() {
 			if index, found := slices.BinarySearch(ids, sharding.GroupID(replica.GroupId)); found {

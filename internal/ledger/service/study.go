@@ -123,7 +123,7 @@ func (service *Service) SetStudyState(
 ) (*pomonav1.SetStudyStateResponse, error) {
 	study, err := service.findStudy(ctx, request.Study)
 	if err != nil {
-		return nil, unproposedChangeError{err}
+		return nil, err
 	}
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
 	change := &statev1.SetStudyState{

@@ -13,7 +13,6 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -107,10 +106,9 @@ func (service *Service) reserveBudget(
 	if service.members.Placements.GetClusterVersion() >= clusterversion.Third {
 		minShardCount = uint32(cohort.GetMinShardCount())
 	}
-	requestDigest := hashRequest(request)
 	reservation, err := service.coordinator.ReserveTransaction(ctx, group, &statev1.OpenTransaction{
 		Id:             id,
-		RequestDigest:  requestDigest,
+		RequestDigest:  hashRequest(request),
 		CostUnits:      costUnits,
 		PolicyVersion:  service.getPolicyVersion(policies),
 		Shards:         shards,
@@ -126,12 +124,6 @@ func (service *Service) reserveBudget(
 	if reservation.Outcome.State != pomonav1.OutcomeState_OUTCOME_STATE_RESERVED {
 		// The admitted set is no longer stored, and a further use of its patients would not be charged.
 		return nil, apierror.New(apierror.Stale, "%s; reserve under a new key", decision.DescribeEnd(reservation.Outcome))
-	}
-	// A commit follows this answer, and so never waits for the key log. Version 2 cannot read that log.
-	if service.members.Placements.GetClusterVersion() >= clusterversion.Third {
-		service.keyLog.AppendTransaction(receipt.Transaction{
-			Hospital: id.Hospital, Key: id.Key, RequestDigest: requestDigest, OpenTimeUnixMs: reservation.Outcome.OpenTimeUnixMs,
-		})
 	}
 
 	response := &pomonav1.ReserveBudgetResponse{

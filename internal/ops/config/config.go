@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
-	"path/filepath"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -32,8 +31,8 @@ type File struct {
 	// MetricsAddress is the ip:port on which a server or an agent serves metrics and health, in
 	// plain HTTP. Empty serves none.
 	MetricsAddress string `toml:"metrics_address,omitempty"`
-	// ReceiptDirectory is optional; use Config.GetReceiptDirectory.
-	ReceiptDirectory string `toml:"receipt_directory,omitempty"`
+	// UnusedReceiptDirectory has no effect. It exists so that the files of versions 2 and 3 still load.
+	UnusedReceiptDirectory string `toml:"receipt_directory,omitempty"`
 
 	// Server is present for a ledger node, an aggregator, a trustee and a relay. Each of the other
 	// tables is present exactly for the role of the same name.
@@ -96,20 +95,6 @@ type Config struct {
 // NewDialer returns the dialer for all of this principal's outbound connections.
 func (config *Config) NewDialer() *transport.Dialer {
 	return transport.NewDialer(config.Identity, config.ProxyURL)
-}
-
-// GetReceiptDirectory returns where the caller keeps its receipts of withdrawals and prior spend.
-func (config *Config) GetReceiptDirectory() string {
-	return config.resolvePath(cmp.Or(config.ReceiptDirectory, "receipts"))
-}
-
-// GetReceiptMarkerDirectory returns where to record that receipt_directory, which may be on other storage, has been
-// used. It is empty if that key is not set.
-func (config *Config) GetReceiptMarkerDirectory() string {
-	if config.ReceiptDirectory == "" {
-		return ""
-	}
-	return filepath.Dir(config.ManifestPath)
 }
 
 // CheckRole returns an error unless the configuration's certificate has the expected role. After it

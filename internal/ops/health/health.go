@@ -127,10 +127,6 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 				leaderCounts[node.GetId()],
 			},
 		)
-		if node.GetReceiptWriteStalled() {
-			report.addWarning("Ledger node %d has a stalled write to its receipt_directory, which delays or fails calls: check that storage.",
-				node.GetId())
-		}
 		report.addShedWork(fmt.Sprintf("Ledger node %d", node.GetId()), node.GetShedWork())
 		if !node.GetReachable() && replicaCounts[node.GetId()] > 0 {
 			report.addWarning("Ledger node %d at %s is unreachable: start it, or see 'pomona node replace'.",

@@ -461,11 +461,10 @@ type ListReplicasResponse struct {
 	// The version of the node's binary.
 	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The other servers that have called the node recently.
-	Callers             []*v1.ServerVersion `protobuf:"bytes,5,rep,name=callers,proto3" json:"callers,omitempty"`
-	ShedWork            []*v1.ShedWork      `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
-	ReceiptWriteStalled bool                `protobuf:"varint,7,opt,name=receipt_write_stalled,json=receiptWriteStalled,proto3" json:"receipt_write_stalled,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Callers       []*v1.ServerVersion `protobuf:"bytes,5,rep,name=callers,proto3" json:"callers,omitempty"`
+	ShedWork      []*v1.ShedWork      `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListReplicasResponse) Reset() {
@@ -538,13 +537,6 @@ func (x *ListReplicasResponse) GetShedWork() []*v1.ShedWork {
 		return x.ShedWork
 	}
 	return nil
-}
-
-func (x *ListReplicasResponse) GetReceiptWriteStalled() bool {
-	if x != nil {
-		return x.ReceiptWriteStalled
-	}
-	return false
 }
 
 type Replica struct {
@@ -1046,7 +1038,7 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x10result_too_large\x18\x05 \x01(\bR\x0eresultTooLarge\x12(\n" +
 	"\x10awaited_call_ids\x18\x06 \x03(\x06R\x0eawaitedCallIds\x12(\n" +
 	"\x10unknown_call_ids\x18\a \x03(\x06R\x0eunknownCallIds\"\x15\n" +
-	"\x13ListReplicasRequest\"\xd2\x02\n" +
+	"\x13ListReplicasRequest\"\xa4\x02\n" +
 	"\x14ListReplicasResponse\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.pomona.peer.v1.ReplicaR\breplicas\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1054,8 +1046,7 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x14decision_group_count\x18\x03 \x01(\rR\x12decisionGroupCount\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x122\n" +
 	"\acallers\x18\x05 \x03(\v2\x18.pomona.v1.ServerVersionR\acallers\x120\n" +
-	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x122\n" +
-	"\x15receipt_write_stalled\x18\a \x01(\bR\x13receiptWriteStalled\"V\n" +
+	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWorkJ\x04\b\a\x10\b\"V\n" +
 	"\aReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.pomona.v1.ReplicaStatusR\x06status\"H\n" +

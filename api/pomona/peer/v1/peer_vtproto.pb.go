@@ -395,16 +395,6 @@ func (m *ListReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReceiptWriteStalled {
-		i--
-		if m.ReceiptWriteStalled {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if len(m.ShedWork) > 0 {
 		for iNdEx := len(m.ShedWork) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.ShedWork[iNdEx]).(interface {
@@ -1158,9 +1148,6 @@ func (m *ListReplicasResponse) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.ReceiptWriteStalled {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2390,26 +2377,6 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptWriteStalled", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReceiptWriteStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,7 +42,7 @@ func RunLocally(
 		return nil, err
 	}
 	getCPUTime := func() time.Duration { return cluster.GetUsage().CPUTime }
-	config.DiscardReceipts = true
+	config.DiscardAccount = true
 	if report, err = Run(ctx, Target{Config: config, GetCPUTime: getCPUTime, Logger: logger}, options); err != nil {
 		return nil, err
 	}

@@ -52,7 +52,7 @@ func openLedger(configPath string) (*client.Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.DiscardReceipts = true
+	config.DiscardAccount = true
 	return client.NewLedger(config)
 }
 

@@ -1,31 +1,71 @@
-# Prometheus rules for one deployment, whose processes are scraped as the job "pomona".
+# Prometheus rules for Pomona. They work with any job name and target labels.
 # docs/operator/monitoring.md says what to do about each. alerts_test.yml tests them.
 groups:
   - name: pomona
     rules:
-      - alert: PomonaReservationStuck
-        # A shard does not settle, or the clock that expires reservations has stopped. Only the leader's
-        # view of settlement counts, because that of a partitioned replica is frozen.
+      # Each recording rule has one series for each Raft group, without target labels, which may differ between its nodes.
+      # Prometheus renames our label "group" to "exported_group" if the target has a label of that name.
+      - record: group:pomona_replica_leader:max
         expr: >
-          max by (group) (pomona_settlement_stall_seconds and pomona_replica_leader == 1) > 60
+          max by (pomona_deployment, group) (label_replace(
+            pomona_replica_leader,
+            "group", "$1", "exported_group", "(.+)"))
+
+      - record: group:pomona_settlement_stall_seconds:max
+        # Only the leader's view counts, because that of a partitioned replica is frozen.
+        expr: >
+          max by (pomona_deployment, group) (label_replace(
+            pomona_settlement_stall_seconds and pomona_replica_leader == 1,
+            "group", "$1", "exported_group", "(.+)"))
+
+      - record: group:pomona_aggregator_leases:max
+        expr: >
+          max by (pomona_deployment, group) (label_replace(
+            pomona_aggregator_leases and pomona_replica_leader == 1,
+            "group", "$1", "exported_group", "(.+)"))
+
+      - record: group:pomona_undecided_reservations:max
+        expr: >
+          max by (pomona_deployment, group) (label_replace(
+            pomona_undecided_reservations,
+            "group", "$1", "exported_group", "(.+)"))
+
+      - record: group:pomona_decision_clock_seconds:changes1m
+        expr: >
+          max by (pomona_deployment, group) (label_replace(
+            changes(pomona_decision_clock_seconds[1m]),
+            "group", "$1", "exported_group", "(.+)"))
+
+      - record: group:pomona_group_inactive_replicas:max
+        expr: >
+          max by (pomona_deployment, group) (label_replace(
+            pomona_group_inactive_replicas,
+            "group", "$1", "exported_group", "(.+)"))
+
+      - alert: PomonaReservationStuck
+        # A shard does not settle, or the clock that expires reservations has stopped.
+        expr: >
+          group:pomona_settlement_stall_seconds:max > 60
           or
-          (max by (group) (pomona_undecided_reservations) > 0 and max by (group) (changes(pomona_decision_clock_seconds[1m])) == 0)
+          (group:pomona_undecided_reservations:max > 0 and group:pomona_decision_clock_seconds:changes1m == 0)
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} has held allowance for over a minute without progress"}
 
       - alert: PomonaQuorumLost
         # A group whose replicas are all down has no current series, so the groups are those of the last day.
+        # Nodes of version 3 export no pomona_deployment. The last two clauses match their series with those that have it.
         expr: >
-          max by (group) (max_over_time(pomona_replica_leader[1d]))
-          unless
-          max by (group) (pomona_replica_leader) == 1
+          max_over_time(group:pomona_replica_leader:max[1d])
+          unless group:pomona_replica_leader:max == 1
+          unless max by (group) (group:pomona_replica_leader:max) == 1
+          unless on (group) group:pomona_replica_leader:max{pomona_deployment=""} == 1
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} has no leader"}
 
       - alert: PomonaReplicaInactive
-        expr: max by (group) (pomona_group_inactive_replicas) > 0
+        expr: group:pomona_group_inactive_replicas:max > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.group }} has a silent or recovering replica"}
@@ -33,7 +73,8 @@ groups:
       - alert: PomonaReplicaDiverged
         expr: pomona_replica_diverged == 1 or increase(pomona_replica_state_mismatches_total[10m]) > 0
         labels: {severity: critical}
-        annotations: {summary: "The replica of {{ $labels.group }} on {{ $labels.instance }} and a peer have different states"}
+        annotations:
+          summary: "The replica of {{ or $labels.exported_group $labels.group }} on {{ $labels.instance }} and a peer have different states"
 
       - alert: PomonaDiskFilling
         expr: >
@@ -57,8 +98,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} keeps shedding {{ $labels.method }}; the bottleneck is {{ $labels.resource }}"}
 
       - alert: PomonaNoAggregator
-        # A partitioned replica keeps reporting the leases that it last saw.
-        expr: max by (group) (pomona_aggregator_leases and pomona_replica_leader == 1) == 0
+        expr: group:pomona_aggregator_leases:max == 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No aggregator runs the studies of {{ $labels.group }}"}
@@ -85,7 +125,8 @@ groups:
         annotations: {summary: "A round at {{ $labels.instance }} was charged and could not be unmasked"}
 
       - alert: PomonaProcessDown
-        expr: up{job="pomona"} == 0 or pomona_ready == 0
+        # A target is ours if its job is "pomona", or if it has exported our metrics within the last day.
+        expr: up{job="pomona"} == 0 or (up == 0 and max_over_time(pomona_ready[1d])) or pomona_ready == 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down or not ready"}

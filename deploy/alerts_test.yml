@@ -127,3 +127,46 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="PomonaRoundNotReleased"}', value: 1}
+
+  - name: target labels
+    interval: 15s
+    input_series:
+      # The targets have the labels group, node and role, whose values differ between the nodes.
+      - {series: 'pomona_replica_leader{exported_group="lost",group="production",node="a",role="x"}', values: 1 0x60}
+      - {series: 'pomona_replica_leader{exported_group="lost",group="canary",node="b"}', values: 0x61}
+      - {series: 'pomona_replica_leader{exported_group="led",group="production",node="a",role="x"}', values: 1x61}
+      - {series: 'pomona_replica_leader{exported_group="led",group="canary",node="b"}', values: 0x61}
+      - {series: 'pomona_replica_leader{group="led",node="c"}', values: 0x61}
+      - {series: 'pomona_aggregator_leases{exported_group="led",group="production",node="a",role="x"}', values: 0x61}
+      - {series: 'pomona_group_inactive_replicas{exported_group="led",group="production",node="a",role="x"}', values: 1x61}
+      - {series: 'pomona_undecided_reservations{exported_group="lost",group="canary",node="b"}', values: 1x61}
+      - {series: 'pomona_decision_clock_seconds{exported_group="lost",group="canary",node="b"}', values: 7x61}
+      - {series: 'pomona_decision_clock_seconds{exported_group="led",group="canary",node="b"}', values: 0+15x61}
+      - {series: 'up{job="ledgers",node="d"}', values: 1 0x60}
+      - {series: 'pomona_ready{job="ledgers",node="d"}', values: 1 stale}
+      - {series: 'up{job="printers",node="d"}', values: 1 0x60}
+    promql_expr_test:
+      - expr: count by (alertname, group, job) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="PomonaQuorumLost",group="lost"}', value: 1}
+          - {labels: '{alertname="PomonaReservationStuck",group="lost"}', value: 1}
+          - {labels: '{alertname="PomonaNoAggregator",group="led"}', value: 1}
+          - {labels: '{alertname="PomonaReplicaInactive",group="led"}', value: 1}
+          - {labels: '{alertname="PomonaProcessDown",job="ledgers"}', value: 1}
+
+  - name: deployments
+    interval: 15s
+    input_series:
+      - {series: 'pomona_replica_leader{group="catalog",pomona_deployment="production"}', values: 1 0x20}
+      - {series: 'pomona_replica_leader{group="catalog",pomona_deployment="staging"}', values: 1x21}
+      # During an upgrade, the leader is a node of version 3, or an upgraded one.
+      - {series: 'pomona_replica_leader{group="shard 0",instance="a"}', values: 1x21}
+      - {series: 'pomona_replica_leader{group="shard 0",instance="b",pomona_deployment="production"}', values: 0x21}
+      - {series: 'pomona_replica_leader{group="shard 1",instance="b"}', values: 1 stale}
+      - {series: 'pomona_replica_leader{group="shard 1",instance="b",pomona_deployment="production"}', values: _ 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, group, pomona_deployment) (ALERTS)
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="PomonaQuorumLost",group="catalog",pomona_deployment="production"}', value: 1}

@@ -27,7 +27,8 @@ import (
 const anyPortAddress = "127.0.0.1:0"
 
 var (
-	addressPattern  = regexp.MustCompile(`metrics_address\W+([0-9.:]+)`)
+	addressPattern = regexp.MustCompile(`metrics_address\W+([0-9.:]+)`)
+	// metricPattern also matches the label pomona_deployment, and the metric within the name of a recording rule.
 	metricPattern   = regexp.MustCompile(`pomona_[a-z_]+`)
 	textLinePattern = regexp.MustCompile(`^time=\S+ level=[A-Z]+ msg=`)
 )
@@ -127,7 +128,7 @@ func TestEveryRoleIsMonitoredAndStopsCleanly(t *testing.T) {
 		}
 	}
 	for _, name := range metricPattern.FindAllString(readFile("../../../deploy/alerts.yml"), -1) {
-		if !slices.Contains(exportedNames, name) {
+		if name != "pomona_deployment" && !slices.Contains(exportedNames, name) {
 			t.Errorf("deploy/alerts.yml names metric %s, which no role exports", name)
 		}
 	}
@@ -262,7 +263,15 @@ func TestSystemdUnitsAreValidAndSandboxed(t *testing.T) {
 	if len(paths) != 5 {
 		t.Fatalf("units are %v, expected one for each of 5 roles", paths)
 	}
+	// A drop-in directory such as pomona-.service.d would also apply to the operator's own units.
+	if entries := testutil.Must(os.ReadDir(directory)); len(entries) != len(paths)+1 {
+		t.Errorf("deploy/systemd has %v, expected only the units and sysusers.conf", entries)
+	}
+	_, expectedSandbox, _ := strings.Cut(readFile(paths[0]), "# The rest is the same")
 	for _, path := range paths {
+		if expectedSandbox == "" || !strings.HasSuffix(readFile(path), expectedSandbox) {
+			t.Errorf("%s does not end with the restart policy and sandbox of %s", path, paths[0])
+		}
 		// verify requires the executable to exist.
 		if err := os.WriteFile(
 			path, []byte(strings.ReplaceAll(readFile(path), "/usr/local/bin/pomona", clustertest.BuildBinary(t))), 0o644,

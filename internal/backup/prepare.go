@@ -416,10 +416,7 @@ func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID,
 	if err != nil {
 		return err
 	}
-	holdCount, err := shard.ChargeHolds()
-	if err != nil {
-		return err
-	}
+	holdCount := shard.ChargeHolds()
 	// The charges precede the prior spend, so that what exceeds the allowance is recorded as an excess of the latter.
 	gap := state.planGap(number)
 	if err := shard.CoverGap(gap); err != nil {

@@ -38,11 +38,7 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
-	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
@@ -57,8 +53,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/service"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/machines"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -332,28 +327,12 @@ func openHost(
 }
 
 func openStateMachine(id sharding.GroupID, store statestore.Store) (statestore.StateMachine, error) {
-	var command proto.Message
-	var open statestore.OpenFunc
-	switch id.GetKind() {
-	case pomonav1.GroupKind_GROUP_KIND_CATALOG:
-		command = &statev1.CatalogCommand{}
-		open = func(store statestore.Store) (statestore.StateMachine, error) { return catalog.Open(store) }
-	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
-		command = &statev1.ShardCommand{}
-		open = func(store statestore.Store) (statestore.StateMachine, error) {
-			shard, err := budget.Open(id.GetIndex(), store)
-			if err == nil {
-				shard.AdviseColumns = moveColumnsToHugePages
-			}
-			return shard, err
-		}
-	case pomonav1.GroupKind_GROUP_KIND_DECISION:
-		command = &statev1.DecisionCommand{}
-		open = func(store statestore.Store) (statestore.StateMachine, error) {
-			return decision.Open(id.GetIndex(), store)
-		}
-	default:
-		return nil, fmt.Errorf("%s has no known kind", id)
+	machine, err := machines.Open(id, store, func(err error) { storage.Fail("%s: %w", id, err) })
+	if err != nil {
+		return nil, err
 	}
-	return versioned.Open(store, open, command, func(err error) { storage.Fail("%s: %w", id, err) })
+	if shard, isShard := machine.StateMachine.(*budget.Shard); isShard {
+		shard.AdviseColumns = moveColumnsToHugePages
+	}
+	return machine, nil
 }

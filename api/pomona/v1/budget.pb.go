@@ -1217,7 +1217,10 @@ type Statement struct {
 	DirectTransactionUnits uint64                 `protobuf:"varint,2,opt,name=direct_transaction_units,json=directTransactionUnits,proto3" json:"direct_transaction_units,omitempty"`
 	// For an auditor, each study in order of name. Any other caller gets at most
 	// one element, with the total of all studies and no name or round_count.
-	Studies       []*StudySpend `protobuf:"bytes,3,rep,name=studies,proto3" json:"studies,omitempty"`
+	Studies []*StudySpend `protobuf:"bytes,3,rep,name=studies,proto3" json:"studies,omitempty"`
+	// The part of direct_transaction_units that restores charged for transactions
+	// that the lost ledger may not have archived.
+	RestoreUnits  uint64 `protobuf:"varint,70,opt,name=restore_units,json=restoreUnits,proto3" json:"restore_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1274,13 @@ func (x *Statement) GetStudies() []*StudySpend {
 		return x.Studies
 	}
 	return nil
+}
+
+func (x *Statement) GetRestoreUnits() uint64 {
+	if x != nil {
+		return x.RestoreUnits
+	}
+	return 0
 }
 
 type StudySpend struct {
@@ -2700,11 +2710,12 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x0fspend_unbounded\x18\x05 \x01(\bR\x0espendUnbounded\x12#\n" +
 	"\roverlap_units\x18\x06 \x01(\x04R\foverlapUnits\x12+\n" +
 	"\x11overlap_unbounded\x18\a \x01(\bR\x10overlapUnbounded\x12%\n" +
-	"\x0ewithheld_units\x18\b \x01(\x04R\rwithheldUnits\"\xa2\x01\n" +
+	"\x0ewithheld_units\x18\b \x01(\x04R\rwithheldUnits\"\xc7\x01\n" +
 	"\tStatement\x12*\n" +
 	"\x11prior_spend_units\x18\x01 \x01(\x04R\x0fpriorSpendUnits\x128\n" +
 	"\x18direct_transaction_units\x18\x02 \x01(\x04R\x16directTransactionUnits\x12/\n" +
-	"\astudies\x18\x03 \x03(\v2\x15.pomona.v1.StudySpendR\astudies\"\xc8\x01\n" +
+	"\astudies\x18\x03 \x03(\v2\x15.pomona.v1.StudySpendR\astudies\x12#\n" +
+	"\rrestore_units\x18F \x01(\x04R\frestoreUnits\"\xc8\x01\n" +
 	"\n" +
 	"StudySpend\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12'\n" +

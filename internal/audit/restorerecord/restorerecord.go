@@ -18,7 +18,8 @@ const SeparatorReason = "separator: earlier records have unsalted digests"
 
 const stateAborted = pomonav1.OutcomeState_OUTCOME_STATE_ABORTED
 
-// NewMarker returns the outcome that ends a restore's changes to a group's audit log.
+// NewMarker returns the outcome that precedes a restore's other records in a group's audit log. In the restore of a
+// backup of version 2 or 3, it follows them.
 func NewMarker(restoreID string) *pomonav1.Outcome {
 	return &pomonav1.Outcome{State: stateAborted, Reason: MarkerReason, Detail: restoreID}
 }

@@ -175,6 +175,7 @@ func summarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResol
 		for _, spend := range statement.Studies {
 			statement.DirectTransactionUnits -= spend.CommittedUnits
 		}
+		statement.RestoreUnits = min(statement.RestoreUnits, statement.DirectTransactionUnits)
 	}
 	return budget
 }

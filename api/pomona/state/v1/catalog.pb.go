@@ -38,6 +38,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_RecordMerge
 	//	*CatalogCommand_ConfirmMerge
 	//	*CatalogCommand_AdvanceCeilingCursor
+	//	*CatalogCommand_RestoreCatalog
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -188,6 +189,15 @@ func (x *CatalogCommand) GetAdvanceCeilingCursor() *AdvanceCeilingCursor {
 	return nil
 }
 
+func (x *CatalogCommand) GetRestoreCatalog() *RestoreCatalog {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_RestoreCatalog); ok {
+			return x.RestoreCatalog
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -243,6 +253,10 @@ type CatalogCommand_AdvanceCeilingCursor struct {
 	AdvanceCeilingCursor *AdvanceCeilingCursor `protobuf:"bytes,52,opt,name=advance_ceiling_cursor,json=advanceCeilingCursor,proto3,oneof"`
 }
 
+type CatalogCommand_RestoreCatalog struct {
+	RestoreCatalog *RestoreCatalog `protobuf:"bytes,70,opt,name=restore_catalog,json=restoreCatalog,proto3,oneof"`
+}
+
 func (*CatalogCommand_CreatePolicy) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_InitializePlacement) isCatalogCommand_Operation() {}
@@ -266,6 +280,8 @@ func (*CatalogCommand_RecordMerge) isCatalogCommand_Operation() {}
 func (*CatalogCommand_ConfirmMerge) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_AdvanceCeilingCursor) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_RestoreCatalog) isCatalogCommand_Operation() {}
 
 type CatalogQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -587,6 +603,54 @@ func (x *CreatePolicy) GetPolicy() *v1.Policy {
 	return nil
 }
 
+// RestoreCatalog removes the placement, so that the restored cluster stores its
+// own. Only "restore prepare" applies it.
+type RestoreCatalog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The policies that the other groups have stored, in any order. The catalog
+	// adopts those that it lacks, and their later ceilings.
+	Policies      []*v1.Policy `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreCatalog) Reset() {
+	*x = RestoreCatalog{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreCatalog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreCatalog) ProtoMessage() {}
+
+func (x *RestoreCatalog) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreCatalog.ProtoReflect.Descriptor instead.
+func (*RestoreCatalog) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RestoreCatalog) GetPolicies() []*v1.Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
 // UpdatePolicy changes a policy's ceiling, unless its request_id is recent.
 type UpdatePolicy struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -599,7 +663,7 @@ type UpdatePolicy struct {
 
 func (x *UpdatePolicy) Reset() {
 	*x = UpdatePolicy{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +675,7 @@ func (x *UpdatePolicy) String() string {
 func (*UpdatePolicy) ProtoMessage() {}
 
 func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +688,7 @@ func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePolicy.ProtoReflect.Descriptor instead.
 func (*UpdatePolicy) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdatePolicy) GetName() string {
@@ -667,7 +731,7 @@ type PolicyParameters struct {
 
 func (x *PolicyParameters) Reset() {
 	*x = PolicyParameters{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +743,7 @@ func (x *PolicyParameters) String() string {
 func (*PolicyParameters) ProtoMessage() {}
 
 func (x *PolicyParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +756,7 @@ func (x *PolicyParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyParameters.ProtoReflect.Descriptor instead.
 func (*PolicyParameters) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PolicyParameters) GetName() string {
@@ -780,7 +844,7 @@ type UpdateNodes struct {
 
 func (x *UpdateNodes) Reset() {
 	*x = UpdateNodes{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +856,7 @@ func (x *UpdateNodes) String() string {
 func (*UpdateNodes) ProtoMessage() {}
 
 func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +869,7 @@ func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodes.ProtoReflect.Descriptor instead.
 func (*UpdateNodes) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateNodes) GetAddedNodes() []*v1.LedgerNode {
@@ -864,7 +928,7 @@ type CatalogRecord struct {
 
 func (x *CatalogRecord) Reset() {
 	*x = CatalogRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +940,7 @@ func (x *CatalogRecord) String() string {
 func (*CatalogRecord) ProtoMessage() {}
 
 func (x *CatalogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +953,7 @@ func (x *CatalogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecord.ProtoReflect.Descriptor instead.
 func (*CatalogRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatalogRecord) GetFormatVersion() uint32 {
@@ -951,7 +1015,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1027,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1040,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordManifest) GetDigests() [][]byte {
@@ -1009,7 +1073,7 @@ type GetManifest struct {
 
 func (x *GetManifest) Reset() {
 	*x = GetManifest{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1085,7 @@ func (x *GetManifest) String() string {
 func (*GetManifest) ProtoMessage() {}
 
 func (x *GetManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1098,7 @@ func (x *GetManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifest.ProtoReflect.Descriptor instead.
 func (*GetManifest) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetManifest) GetKnownSequence() uint64 {
@@ -1056,7 +1120,7 @@ type PolicyCacheRecord struct {
 
 func (x *PolicyCacheRecord) Reset() {
 	*x = PolicyCacheRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1132,7 @@ func (x *PolicyCacheRecord) String() string {
 func (*PolicyCacheRecord) ProtoMessage() {}
 
 func (x *PolicyCacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1145,7 @@ func (x *PolicyCacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyCacheRecord.ProtoReflect.Descriptor instead.
 func (*PolicyCacheRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PolicyCacheRecord) GetFormatVersion() uint32 {
@@ -1109,7 +1173,7 @@ type PlacementCacheRecord struct {
 
 func (x *PlacementCacheRecord) Reset() {
 	*x = PlacementCacheRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1185,7 @@ func (x *PlacementCacheRecord) String() string {
 func (*PlacementCacheRecord) ProtoMessage() {}
 
 func (x *PlacementCacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1198,7 @@ func (x *PlacementCacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementCacheRecord.ProtoReflect.Descriptor instead.
 func (*PlacementCacheRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlacementCacheRecord) GetFormatVersion() uint32 {
@@ -1159,7 +1223,7 @@ type GetPlacement struct {
 
 func (x *GetPlacement) Reset() {
 	*x = GetPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1235,7 @@ func (x *GetPlacement) String() string {
 func (*GetPlacement) ProtoMessage() {}
 
 func (x *GetPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1248,7 @@ func (x *GetPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlacement.ProtoReflect.Descriptor instead.
 func (*GetPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 // Placement lists the ledger nodes, and the nodes of each group.
@@ -1214,7 +1278,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1290,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1303,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -1311,7 +1375,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1387,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1400,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseClusterVersion) GetClusterVersion() uint32 {
@@ -1372,7 +1436,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1448,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1461,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupPlacement) GetGroupId() uint32 {
@@ -1448,7 +1512,7 @@ type ApplyPlan struct {
 
 func (x *ApplyPlan) Reset() {
 	*x = ApplyPlan{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1524,7 @@ func (x *ApplyPlan) String() string {
 func (*ApplyPlan) ProtoMessage() {}
 
 func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1537,7 @@ func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPlan.ProtoReflect.Descriptor instead.
 func (*ApplyPlan) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ApplyPlan) GetBaseVersion() uint64 {
@@ -1502,7 +1566,7 @@ type FinishMove struct {
 
 func (x *FinishMove) Reset() {
 	*x = FinishMove{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1578,7 @@ func (x *FinishMove) String() string {
 func (*FinishMove) ProtoMessage() {}
 
 func (x *FinishMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1591,7 @@ func (x *FinishMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMove.ProtoReflect.Descriptor instead.
 func (*FinishMove) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishMove) GetGroupId() uint32 {
@@ -1557,7 +1621,7 @@ type RecordMerge struct {
 
 func (x *RecordMerge) Reset() {
 	*x = RecordMerge{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1633,7 @@ func (x *RecordMerge) String() string {
 func (*RecordMerge) ProtoMessage() {}
 
 func (x *RecordMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1646,7 @@ func (x *RecordMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMerge.ProtoReflect.Descriptor instead.
 func (*RecordMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordMerge) GetKeptDigest() []byte {
@@ -1616,7 +1680,7 @@ type ConfirmMerge struct {
 
 func (x *ConfirmMerge) Reset() {
 	*x = ConfirmMerge{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1692,7 @@ func (x *ConfirmMerge) String() string {
 func (*ConfirmMerge) ProtoMessage() {}
 
 func (x *ConfirmMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1705,7 @@ func (x *ConfirmMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmMerge.ProtoReflect.Descriptor instead.
 func (*ConfirmMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmMerge) GetDuplicateDigest() []byte {
@@ -1659,7 +1723,7 @@ type ListUnconfirmedMerges struct {
 
 func (x *ListUnconfirmedMerges) Reset() {
 	*x = ListUnconfirmedMerges{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1735,7 @@ func (x *ListUnconfirmedMerges) String() string {
 func (*ListUnconfirmedMerges) ProtoMessage() {}
 
 func (x *ListUnconfirmedMerges) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1748,7 @@ func (x *ListUnconfirmedMerges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnconfirmedMerges.ProtoReflect.Descriptor instead.
 func (*ListUnconfirmedMerges) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 // AdvanceCeilingCursor states that the shard of each person's kept token, up to
@@ -1698,7 +1762,7 @@ type AdvanceCeilingCursor struct {
 
 func (x *AdvanceCeilingCursor) Reset() {
 	*x = AdvanceCeilingCursor{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1774,7 @@ func (x *AdvanceCeilingCursor) String() string {
 func (*AdvanceCeilingCursor) ProtoMessage() {}
 
 func (x *AdvanceCeilingCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1787,7 @@ func (x *AdvanceCeilingCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceCeilingCursor.ProtoReflect.Descriptor instead.
 func (*AdvanceCeilingCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdvanceCeilingCursor) GetKeptDigest() []byte {
@@ -1743,7 +1807,7 @@ type ListUncheckedPersons struct {
 
 func (x *ListUncheckedPersons) Reset() {
 	*x = ListUncheckedPersons{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1819,7 @@ func (x *ListUncheckedPersons) String() string {
 func (*ListUncheckedPersons) ProtoMessage() {}
 
 func (x *ListUncheckedPersons) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1832,7 @@ func (x *ListUncheckedPersons) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUncheckedPersons.ProtoReflect.Descriptor instead.
 func (*ListUncheckedPersons) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 type GetPerson struct {
@@ -1780,7 +1844,7 @@ type GetPerson struct {
 
 func (x *GetPerson) Reset() {
 	*x = GetPerson{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1856,7 @@ func (x *GetPerson) String() string {
 func (*GetPerson) ProtoMessage() {}
 
 func (x *GetPerson) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1869,7 @@ func (x *GetPerson) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPerson.ProtoReflect.Descriptor instead.
 func (*GetPerson) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetPerson) GetTokenDigest() []byte {
@@ -1825,7 +1889,7 @@ type PersonRecord struct {
 
 func (x *PersonRecord) Reset() {
 	*x = PersonRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1901,7 @@ func (x *PersonRecord) String() string {
 func (*PersonRecord) ProtoMessage() {}
 
 func (x *PersonRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1914,7 @@ func (x *PersonRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersonRecord.ProtoReflect.Descriptor instead.
 func (*PersonRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PersonRecord) GetTokenDigests() [][]byte {
@@ -1864,7 +1928,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xf6\x06\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xc2\a\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1879,7 +1943,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicy\x12A\n" +
 	"\frecord_merge\x182 \x01(\v2\x1c.pomona.state.v1.RecordMergeH\x00R\vrecordMerge\x12D\n" +
 	"\rconfirm_merge\x183 \x01(\v2\x1d.pomona.state.v1.ConfirmMergeH\x00R\fconfirmMerge\x12]\n" +
-	"\x16advance_ceiling_cursor\x184 \x01(\v2%.pomona.state.v1.AdvanceCeilingCursorH\x00R\x14advanceCeilingCursorB\v\n" +
+	"\x16advance_ceiling_cursor\x184 \x01(\v2%.pomona.state.v1.AdvanceCeilingCursorH\x00R\x14advanceCeilingCursor\x12J\n" +
+	"\x0frestore_catalog\x18F \x01(\v2\x1f.pomona.state.v1.RestoreCatalogH\x00R\x0erestoreCatalogB\v\n" +
 	"\toperation\"\xe9\x03\n" +
 	"\fCatalogQuery\x12E\n" +
 	"\rlist_policies\x18\x01 \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\flistPolicies\x12D\n" +
@@ -1902,7 +1967,9 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x11unchecked_persons\x184 \x03(\v2\x1d.pomona.state.v1.PersonRecordR\x10uncheckedPersons\"v\n" +
 	"\fCreatePolicy\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
-	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"q\n" +
+	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"?\n" +
+	"\x0eRestoreCatalog\x12-\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"q\n" +
 	"\fUpdatePolicy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x13max_allowance_share\x18\x02 \x01(\x01R\x11maxAllowanceShare\x12\x1d\n" +
@@ -1997,80 +2064,83 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
 	(*CatalogResult)(nil),          // 2: pomona.state.v1.CatalogResult
 	(*CreatePolicy)(nil),           // 3: pomona.state.v1.CreatePolicy
-	(*UpdatePolicy)(nil),           // 4: pomona.state.v1.UpdatePolicy
-	(*PolicyParameters)(nil),       // 5: pomona.state.v1.PolicyParameters
-	(*UpdateNodes)(nil),            // 6: pomona.state.v1.UpdateNodes
-	(*CatalogRecord)(nil),          // 7: pomona.state.v1.CatalogRecord
-	(*RecordManifest)(nil),         // 8: pomona.state.v1.RecordManifest
-	(*GetManifest)(nil),            // 9: pomona.state.v1.GetManifest
-	(*PolicyCacheRecord)(nil),      // 10: pomona.state.v1.PolicyCacheRecord
-	(*PlacementCacheRecord)(nil),   // 11: pomona.state.v1.PlacementCacheRecord
-	(*GetPlacement)(nil),           // 12: pomona.state.v1.GetPlacement
-	(*Placement)(nil),              // 13: pomona.state.v1.Placement
-	(*RaiseClusterVersion)(nil),    // 14: pomona.state.v1.RaiseClusterVersion
-	(*GroupPlacement)(nil),         // 15: pomona.state.v1.GroupPlacement
-	(*ApplyPlan)(nil),              // 16: pomona.state.v1.ApplyPlan
-	(*FinishMove)(nil),             // 17: pomona.state.v1.FinishMove
-	(*RecordMerge)(nil),            // 18: pomona.state.v1.RecordMerge
-	(*ConfirmMerge)(nil),           // 19: pomona.state.v1.ConfirmMerge
-	(*ListUnconfirmedMerges)(nil),  // 20: pomona.state.v1.ListUnconfirmedMerges
-	(*AdvanceCeilingCursor)(nil),   // 21: pomona.state.v1.AdvanceCeilingCursor
-	(*ListUncheckedPersons)(nil),   // 22: pomona.state.v1.ListUncheckedPersons
-	(*GetPerson)(nil),              // 23: pomona.state.v1.GetPerson
-	(*PersonRecord)(nil),           // 24: pomona.state.v1.PersonRecord
-	(*v1.ListPoliciesRequest)(nil), // 25: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 26: pomona.v1.Error
-	(*v1.Policy)(nil),              // 27: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 28: pomona.v1.LedgerNode
-	(*Caller)(nil),                 // 29: pomona.state.v1.Caller
+	(*RestoreCatalog)(nil),         // 4: pomona.state.v1.RestoreCatalog
+	(*UpdatePolicy)(nil),           // 5: pomona.state.v1.UpdatePolicy
+	(*PolicyParameters)(nil),       // 6: pomona.state.v1.PolicyParameters
+	(*UpdateNodes)(nil),            // 7: pomona.state.v1.UpdateNodes
+	(*CatalogRecord)(nil),          // 8: pomona.state.v1.CatalogRecord
+	(*RecordManifest)(nil),         // 9: pomona.state.v1.RecordManifest
+	(*GetManifest)(nil),            // 10: pomona.state.v1.GetManifest
+	(*PolicyCacheRecord)(nil),      // 11: pomona.state.v1.PolicyCacheRecord
+	(*PlacementCacheRecord)(nil),   // 12: pomona.state.v1.PlacementCacheRecord
+	(*GetPlacement)(nil),           // 13: pomona.state.v1.GetPlacement
+	(*Placement)(nil),              // 14: pomona.state.v1.Placement
+	(*RaiseClusterVersion)(nil),    // 15: pomona.state.v1.RaiseClusterVersion
+	(*GroupPlacement)(nil),         // 16: pomona.state.v1.GroupPlacement
+	(*ApplyPlan)(nil),              // 17: pomona.state.v1.ApplyPlan
+	(*FinishMove)(nil),             // 18: pomona.state.v1.FinishMove
+	(*RecordMerge)(nil),            // 19: pomona.state.v1.RecordMerge
+	(*ConfirmMerge)(nil),           // 20: pomona.state.v1.ConfirmMerge
+	(*ListUnconfirmedMerges)(nil),  // 21: pomona.state.v1.ListUnconfirmedMerges
+	(*AdvanceCeilingCursor)(nil),   // 22: pomona.state.v1.AdvanceCeilingCursor
+	(*ListUncheckedPersons)(nil),   // 23: pomona.state.v1.ListUncheckedPersons
+	(*GetPerson)(nil),              // 24: pomona.state.v1.GetPerson
+	(*PersonRecord)(nil),           // 25: pomona.state.v1.PersonRecord
+	(*v1.ListPoliciesRequest)(nil), // 26: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 27: pomona.v1.Error
+	(*v1.Policy)(nil),              // 28: pomona.v1.Policy
+	(*v1.LedgerNode)(nil),          // 29: pomona.v1.LedgerNode
+	(*Caller)(nil),                 // 30: pomona.state.v1.Caller
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
-	13, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
-	6,  // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.state.v1.UpdateNodes
-	16, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
-	17, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
-	8,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
-	14, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
-	4,  // 7: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
-	18, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
-	19, // 9: pomona.state.v1.CatalogCommand.confirm_merge:type_name -> pomona.state.v1.ConfirmMerge
-	21, // 10: pomona.state.v1.CatalogCommand.advance_ceiling_cursor:type_name -> pomona.state.v1.AdvanceCeilingCursor
-	25, // 11: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	12, // 12: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	9,  // 13: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
-	23, // 14: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
-	20, // 15: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
-	22, // 16: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
-	26, // 17: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	27, // 18: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	13, // 19: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	24, // 20: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
-	18, // 21: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
-	24, // 22: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
-	5,  // 23: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	27, // 24: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	28, // 25: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 26: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	13, // 27: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	27, // 28: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	13, // 29: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	28, // 30: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	15, // 31: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	28, // 32: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
-	15, // 33: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	29, // 34: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	14, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
+	7,  // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.state.v1.UpdateNodes
+	17, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
+	18, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
+	9,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
+	15, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
+	5,  // 7: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
+	19, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
+	20, // 9: pomona.state.v1.CatalogCommand.confirm_merge:type_name -> pomona.state.v1.ConfirmMerge
+	22, // 10: pomona.state.v1.CatalogCommand.advance_ceiling_cursor:type_name -> pomona.state.v1.AdvanceCeilingCursor
+	4,  // 11: pomona.state.v1.CatalogCommand.restore_catalog:type_name -> pomona.state.v1.RestoreCatalog
+	26, // 12: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	13, // 13: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	10, // 14: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
+	24, // 15: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
+	21, // 16: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
+	23, // 17: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
+	27, // 18: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	28, // 19: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	14, // 20: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	25, // 21: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
+	19, // 22: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
+	25, // 23: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
+	6,  // 24: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	28, // 25: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	28, // 26: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
+	29, // 27: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 28: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	14, // 29: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	28, // 30: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	14, // 31: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	29, // 32: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	16, // 33: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	29, // 34: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
+	16, // 35: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	30, // 36: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -2092,6 +2162,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_RecordMerge)(nil),
 		(*CatalogCommand_ConfirmMerge)(nil),
 		(*CatalogCommand_AdvanceCeilingCursor)(nil),
+		(*CatalogCommand_RestoreCatalog)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogQuery_ListPolicies)(nil),
@@ -2101,7 +2172,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogQuery_ListUnconfirmedMerges)(nil),
 		(*CatalogQuery_ListUncheckedPersons)(nil),
 	}
-	file_pomona_state_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{
+	file_pomona_state_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{
 		(*PolicyParameters_Epsilon)(nil),
 		(*PolicyParameters_CapacityUnits)(nil),
 	}
@@ -2111,7 +2182,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type BlobKind int32
+
+const (
+	// A value that decides a charge or defines a study. It is archived in the log.
+	BlobKind_BLOB_KIND_UNSPECIFIED BlobKind = 0
+	// The weights or the optimizer state of a release. They are archived beside the log.
+	BlobKind_BLOB_KIND_MODEL BlobKind = 1
+	// A masked sum, an unmasking record or a trustee's package. They are never archived.
+	BlobKind_BLOB_KIND_SEALED_SUM BlobKind = 2
+)
+
+// Enum value maps for BlobKind.
+var (
+	BlobKind_name = map[int32]string{
+		0: "BLOB_KIND_UNSPECIFIED",
+		1: "BLOB_KIND_MODEL",
+		2: "BLOB_KIND_SEALED_SUM",
+	}
+	BlobKind_value = map[string]int32{
+		"BLOB_KIND_UNSPECIFIED": 0,
+		"BLOB_KIND_MODEL":       1,
+		"BLOB_KIND_SEALED_SUM":  2,
+	}
+)
+
+func (x BlobKind) Enum() *BlobKind {
+	p := new(BlobKind)
+	*p = x
+	return p
+}
+
+func (x BlobKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BlobKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_pomona_state_v1_decision_proto_enumTypes[0].Descriptor()
+}
+
+func (BlobKind) Type() protoreflect.EnumType {
+	return &file_pomona_state_v1_decision_proto_enumTypes[0]
+}
+
+func (x BlobKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BlobKind.Descriptor instead.
+func (BlobKind) EnumDescriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{0}
+}
+
 type HoldState int32
 
 const (
@@ -59,11 +111,11 @@ func (x HoldState) String() string {
 }
 
 func (HoldState) Descriptor() protoreflect.EnumDescriptor {
-	return file_pomona_state_v1_decision_proto_enumTypes[0].Descriptor()
+	return file_pomona_state_v1_decision_proto_enumTypes[1].Descriptor()
 }
 
 func (HoldState) Type() protoreflect.EnumType {
-	return &file_pomona_state_v1_decision_proto_enumTypes[0]
+	return &file_pomona_state_v1_decision_proto_enumTypes[1]
 }
 
 func (x HoldState) Number() protoreflect.EnumNumber {
@@ -72,7 +124,7 @@ func (x HoldState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldState.Descriptor instead.
 func (HoldState) EnumDescriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{0}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{1}
 }
 
 type DecisionCommand struct {
@@ -98,6 +150,8 @@ type DecisionCommand struct {
 	//	*DecisionCommand_RequirePolicies
 	//	*DecisionCommand_GrantSequences
 	//	*DecisionCommand_ReportPresumptions
+	//	*DecisionCommand_RestoreChunk
+	//	*DecisionCommand_RestoreGroup
 	Operation isDecisionCommand_Operation `protobuf_oneof:"operation"`
 	// Staged before the operation, as if each were a command of its own. The
 	// rejection of one is the command's result.
@@ -314,6 +368,24 @@ func (x *DecisionCommand) GetReportPresumptions() *ReportPresumptions {
 	return nil
 }
 
+func (x *DecisionCommand) GetRestoreChunk() *RestoreChunk {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_RestoreChunk); ok {
+			return x.RestoreChunk
+		}
+	}
+	return nil
+}
+
+func (x *DecisionCommand) GetRestoreGroup() *RestoreGroup {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_RestoreGroup); ok {
+			return x.RestoreGroup
+		}
+	}
+	return nil
+}
+
 func (x *DecisionCommand) GetAttachedChunks() []*StageChunk {
 	if x != nil {
 		return x.AttachedChunks
@@ -401,6 +473,14 @@ type DecisionCommand_ReportPresumptions struct {
 	ReportPresumptions *ReportPresumptions `protobuf:"bytes,41,opt,name=report_presumptions,json=reportPresumptions,proto3,oneof"`
 }
 
+type DecisionCommand_RestoreChunk struct {
+	RestoreChunk *RestoreChunk `protobuf:"bytes,70,opt,name=restore_chunk,json=restoreChunk,proto3,oneof"`
+}
+
+type DecisionCommand_RestoreGroup struct {
+	RestoreGroup *RestoreGroup `protobuf:"bytes,71,opt,name=restore_group,json=restoreGroup,proto3,oneof"`
+}
+
 func (*DecisionCommand_AdvanceClock) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_StageChunk) isDecisionCommand_Operation() {}
@@ -438,6 +518,10 @@ func (*DecisionCommand_RequirePolicies) isDecisionCommand_Operation() {}
 func (*DecisionCommand_GrantSequences) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_ReportPresumptions) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_RestoreChunk) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_RestoreGroup) isDecisionCommand_Operation() {}
 
 type DecisionQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1420,7 +1504,12 @@ type StageChunk struct {
 	ChunkIndex uint32                 `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
 	Data       []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// The hospital or principal whose share the blob uses. Empty for a round's.
-	Tenant        string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Set from version 4. It tells the archive what to keep.
+	Kind BlobKind `protobuf:"varint,70,opt,name=kind,proto3,enum=pomona.state.v1.BlobKind" json:"kind,omitempty"`
+	// Set only in the archive's copy of the log, which then lacks data. The group
+	// stores an empty placeholder, which no restore leaves in place.
+	DataOmitted   bool `protobuf:"varint,71,opt,name=data_omitted,json=dataOmitted,proto3" json:"data_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1572,230 @@ func (x *StageChunk) GetTenant() string {
 	return ""
 }
 
+func (x *StageChunk) GetKind() BlobKind {
+	if x != nil {
+		return x.Kind
+	}
+	return BlobKind_BLOB_KIND_UNSPECIFIED
+}
+
+func (x *StageChunk) GetDataOmitted() bool {
+	if x != nil {
+		return x.DataOmitted
+	}
+	return false
+}
+
+// RestoreChunk stores a chunk of a model whose data the archived log omits. Only
+// "restore prepare" applies it, before RestoreGroup.
+type RestoreChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         *StageChunk            `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreChunk) Reset() {
+	*x = RestoreChunk{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreChunk) ProtoMessage() {}
+
+func (x *RestoreChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreChunk.ProtoReflect.Descriptor instead.
+func (*RestoreChunk) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RestoreChunk) GetChunk() *StageChunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+// RestoreGroup ends all that was in progress where the archived log ends. Only
+// "restore prepare" applies it. Repeating the latest restore_id changes nothing.
+type RestoreGroup struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId string                 `protobuf:"bytes,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// Above every sequence number that the group or a shard has seen.
+	FirstSequence uint64          `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	Studies       []*StudyRestore `protobuf:"bytes,3,rep,name=studies,proto3" json:"studies,omitempty"`
+	// Studies that have charged a shard's patients. If the group lacks one, no
+	// later study may take its name.
+	ChargingStudies []string `protobuf:"bytes,4,rep,name=charging_studies,json=chargingStudies,proto3" json:"charging_studies,omitempty"`
+	// A part of the archive is missing, and may have had a pause or a stop.
+	PausesStudies bool `protobuf:"varint,5,opt,name=pauses_studies,json=pausesStudies,proto3" json:"pauses_studies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreGroup) Reset() {
+	*x = RestoreGroup{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreGroup) ProtoMessage() {}
+
+func (x *RestoreGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreGroup.ProtoReflect.Descriptor instead.
+func (*RestoreGroup) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RestoreGroup) GetRestoreId() string {
+	if x != nil {
+		return x.RestoreId
+	}
+	return ""
+}
+
+func (x *RestoreGroup) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *RestoreGroup) GetStudies() []*StudyRestore {
+	if x != nil {
+		return x.Studies
+	}
+	return nil
+}
+
+func (x *RestoreGroup) GetChargingStudies() []string {
+	if x != nil {
+		return x.ChargingStudies
+	}
+	return nil
+}
+
+func (x *RestoreGroup) GetPausesStudies() bool {
+	if x != nil {
+		return x.PausesStudies
+	}
+	return false
+}
+
+type StudyRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Study string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	// A version that the retention rule has deleted, and that is newer than every
+	// readable one. RestoreChunk commands have stored its weights.
+	RecoveredModel *ModelRecord `protobuf:"bytes,2,opt,name=recovered_model,json=recoveredModel,proto3" json:"recovered_model,omitempty"`
+	// The further rounds that a missing part of the archive may have had, and
+	// their total cost by policy ID.
+	UnrecordedRoundCount uint64   `protobuf:"varint,3,opt,name=unrecorded_round_count,json=unrecordedRoundCount,proto3" json:"unrecorded_round_count,omitempty"`
+	UnrecordedCostUnits  []uint64 `protobuf:"varint,4,rep,packed,name=unrecorded_cost_units,json=unrecordedCostUnits,proto3" json:"unrecorded_cost_units,omitempty"`
+	// RestoreChunk commands have replaced the study's optimizer state with that of
+	// its newest readable version.
+	HasOptimizerState bool `protobuf:"varint,5,opt,name=has_optimizer_state,json=hasOptimizerState,proto3" json:"has_optimizer_state,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *StudyRestore) Reset() {
+	*x = StudyRestore{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StudyRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StudyRestore) ProtoMessage() {}
+
+func (x *StudyRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StudyRestore.ProtoReflect.Descriptor instead.
+func (*StudyRestore) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StudyRestore) GetStudy() string {
+	if x != nil {
+		return x.Study
+	}
+	return ""
+}
+
+func (x *StudyRestore) GetRecoveredModel() *ModelRecord {
+	if x != nil {
+		return x.RecoveredModel
+	}
+	return nil
+}
+
+func (x *StudyRestore) GetUnrecordedRoundCount() uint64 {
+	if x != nil {
+		return x.UnrecordedRoundCount
+	}
+	return 0
+}
+
+func (x *StudyRestore) GetUnrecordedCostUnits() []uint64 {
+	if x != nil {
+		return x.UnrecordedCostUnits
+	}
+	return nil
+}
+
+func (x *StudyRestore) GetHasOptimizerState() bool {
+	if x != nil {
+		return x.HasOptimizerState
+	}
+	return false
+}
+
 type OpenTransaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *v1.TransactionID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1511,7 +1824,7 @@ type OpenTransaction struct {
 
 func (x *OpenTransaction) Reset() {
 	*x = OpenTransaction{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1836,7 @@ func (x *OpenTransaction) String() string {
 func (*OpenTransaction) ProtoMessage() {}
 
 func (x *OpenTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1849,7 @@ func (x *OpenTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTransaction.ProtoReflect.Descriptor instead.
 func (*OpenTransaction) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenTransaction) GetId() *v1.TransactionID {
@@ -1636,7 +1949,7 @@ type GrantSequences struct {
 
 func (x *GrantSequences) Reset() {
 	*x = GrantSequences{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1961,7 @@ func (x *GrantSequences) String() string {
 func (*GrantSequences) ProtoMessage() {}
 
 func (x *GrantSequences) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1974,7 @@ func (x *GrantSequences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantSequences.ProtoReflect.Descriptor instead.
 func (*GrantSequences) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GrantSequences) GetSequenceCount() uint32 {
@@ -1695,7 +2008,7 @@ type SequenceGrant struct {
 
 func (x *SequenceGrant) Reset() {
 	*x = SequenceGrant{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +2020,7 @@ func (x *SequenceGrant) String() string {
 func (*SequenceGrant) ProtoMessage() {}
 
 func (x *SequenceGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +2033,7 @@ func (x *SequenceGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceGrant.ProtoReflect.Descriptor instead.
 func (*SequenceGrant) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SequenceGrant) GetFirstSequence() uint64 {
@@ -1765,7 +2078,7 @@ type Presumption struct {
 
 func (x *Presumption) Reset() {
 	*x = Presumption{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2090,7 @@ func (x *Presumption) String() string {
 func (*Presumption) ProtoMessage() {}
 
 func (x *Presumption) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2103,7 @@ func (x *Presumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presumption.ProtoReflect.Descriptor instead.
 func (*Presumption) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Presumption) GetSequence() uint64 {
@@ -1822,7 +2135,7 @@ type PresumptionReport struct {
 
 func (x *PresumptionReport) Reset() {
 	*x = PresumptionReport{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +2147,7 @@ func (x *PresumptionReport) String() string {
 func (*PresumptionReport) ProtoMessage() {}
 
 func (x *PresumptionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2160,7 @@ func (x *PresumptionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresumptionReport.ProtoReflect.Descriptor instead.
 func (*PresumptionReport) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PresumptionReport) GetId() *v1.TransactionID {
@@ -1881,7 +2194,7 @@ type ReportPresumptions struct {
 
 func (x *ReportPresumptions) Reset() {
 	*x = ReportPresumptions{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2206,7 @@ func (x *ReportPresumptions) String() string {
 func (*ReportPresumptions) ProtoMessage() {}
 
 func (x *ReportPresumptions) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2219,7 @@ func (x *ReportPresumptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPresumptions.ProtoReflect.Descriptor instead.
 func (*ReportPresumptions) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportPresumptions) GetReports() []*PresumptionReport {
@@ -1929,7 +2242,7 @@ type AttemptOpening struct {
 
 func (x *AttemptOpening) Reset() {
 	*x = AttemptOpening{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2254,7 @@ func (x *AttemptOpening) String() string {
 func (*AttemptOpening) ProtoMessage() {}
 
 func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2267,7 @@ func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptOpening.ProtoReflect.Descriptor instead.
 func (*AttemptOpening) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AttemptOpening) GetStudy() string {
@@ -2005,7 +2318,7 @@ type OpenAttempt struct {
 
 func (x *OpenAttempt) Reset() {
 	*x = OpenAttempt{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2330,7 @@ func (x *OpenAttempt) String() string {
 func (*OpenAttempt) ProtoMessage() {}
 
 func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2343,7 @@ func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAttempt.ProtoReflect.Descriptor instead.
 func (*OpenAttempt) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenAttempt) GetRequest() *AttemptOpening {
@@ -2109,7 +2422,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2434,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2447,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Admit) GetSubject() *Subject {
@@ -2209,7 +2522,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2534,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2547,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Commit) GetSubject() *Subject {
@@ -2333,7 +2646,7 @@ type RoundCommit struct {
 
 func (x *RoundCommit) Reset() {
 	*x = RoundCommit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2658,7 @@ func (x *RoundCommit) String() string {
 func (*RoundCommit) ProtoMessage() {}
 
 func (x *RoundCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2671,7 @@ func (x *RoundCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundCommit.ProtoReflect.Descriptor instead.
 func (*RoundCommit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RoundCommit) GetCertificate() *v1.SurvivorCertificate {
@@ -2428,7 +2741,7 @@ type RequireManifest struct {
 
 func (x *RequireManifest) Reset() {
 	*x = RequireManifest{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2753,7 @@ func (x *RequireManifest) String() string {
 func (*RequireManifest) ProtoMessage() {}
 
 func (x *RequireManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2766,7 @@ func (x *RequireManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequireManifest.ProtoReflect.Descriptor instead.
 func (*RequireManifest) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RequireManifest) GetSequence() uint64 {
@@ -2476,7 +2789,7 @@ type RequirePolicies struct {
 
 func (x *RequirePolicies) Reset() {
 	*x = RequirePolicies{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2801,7 @@ func (x *RequirePolicies) String() string {
 func (*RequirePolicies) ProtoMessage() {}
 
 func (x *RequirePolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2814,7 @@ func (x *RequirePolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequirePolicies.ProtoReflect.Descriptor instead.
 func (*RequirePolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequirePolicies) GetVersion() uint64 {
@@ -2528,7 +2841,7 @@ type StagedPackage struct {
 
 func (x *StagedPackage) Reset() {
 	*x = StagedPackage{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2853,7 @@ func (x *StagedPackage) String() string {
 func (*StagedPackage) ProtoMessage() {}
 
 func (x *StagedPackage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2866,7 @@ func (x *StagedPackage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPackage.ProtoReflect.Descriptor instead.
 func (*StagedPackage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StagedPackage) GetTrustee() string {
@@ -2588,7 +2901,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2913,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2926,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Abort) GetSubject() *Subject {
@@ -2668,7 +2981,7 @@ type ConfirmSettlement struct {
 
 func (x *ConfirmSettlement) Reset() {
 	*x = ConfirmSettlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2993,7 @@ func (x *ConfirmSettlement) String() string {
 func (*ConfirmSettlement) ProtoMessage() {}
 
 func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +3006,7 @@ func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettlement.ProtoReflect.Descriptor instead.
 func (*ConfirmSettlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfirmSettlement) GetCursors() []*ShardCursor {
@@ -2713,7 +3026,7 @@ type ShardCursor struct {
 
 func (x *ShardCursor) Reset() {
 	*x = ShardCursor{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +3038,7 @@ func (x *ShardCursor) String() string {
 func (*ShardCursor) ProtoMessage() {}
 
 func (x *ShardCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +3051,7 @@ func (x *ShardCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCursor.ProtoReflect.Descriptor instead.
 func (*ShardCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardCursor) GetShard() uint32 {
@@ -2765,7 +3078,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +3090,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +3103,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RenewLease) GetAggregatorName() string {
@@ -2825,7 +3138,7 @@ type LeaseRenewal struct {
 
 func (x *LeaseRenewal) Reset() {
 	*x = LeaseRenewal{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3150,7 @@ func (x *LeaseRenewal) String() string {
 func (*LeaseRenewal) ProtoMessage() {}
 
 func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3163,7 @@ func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
 func (*LeaseRenewal) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaseRenewal) GetDecisionGroup() uint32 {
@@ -2923,7 +3236,7 @@ type SetStudyState struct {
 
 func (x *SetStudyState) Reset() {
 	*x = SetStudyState{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3248,7 @@ func (x *SetStudyState) String() string {
 func (*SetStudyState) ProtoMessage() {}
 
 func (x *SetStudyState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3261,7 @@ func (x *SetStudyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyState.ProtoReflect.Descriptor instead.
 func (*SetStudyState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetStudyState) GetStudy() string {
@@ -2991,7 +3304,7 @@ type FailRound struct {
 
 func (x *FailRound) Reset() {
 	*x = FailRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3316,7 @@ func (x *FailRound) String() string {
 func (*FailRound) ProtoMessage() {}
 
 func (x *FailRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3329,7 @@ func (x *FailRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRound.ProtoReflect.Descriptor instead.
 func (*FailRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FailRound) GetAttempt() *v1.AttemptID {
@@ -3054,7 +3367,7 @@ type PinModel struct {
 
 func (x *PinModel) Reset() {
 	*x = PinModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3379,7 @@ func (x *PinModel) String() string {
 func (*PinModel) ProtoMessage() {}
 
 func (x *PinModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3392,7 @@ func (x *PinModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModel.ProtoReflect.Descriptor instead.
 func (*PinModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PinModel) GetStudy() string {
@@ -3135,7 +3448,7 @@ type CreateStudy struct {
 
 func (x *CreateStudy) Reset() {
 	*x = CreateStudy{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3460,7 @@ func (x *CreateStudy) String() string {
 func (*CreateStudy) ProtoMessage() {}
 
 func (x *CreateStudy) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3473,7 @@ func (x *CreateStudy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudy.ProtoReflect.Descriptor instead.
 func (*CreateStudy) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateStudy) GetName() string {
@@ -3259,7 +3572,7 @@ type ReleaseModel struct {
 
 func (x *ReleaseModel) Reset() {
 	*x = ReleaseModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3584,7 @@ func (x *ReleaseModel) String() string {
 func (*ReleaseModel) ProtoMessage() {}
 
 func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3597,7 @@ func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModel.ProtoReflect.Descriptor instead.
 func (*ReleaseModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReleaseModel) GetAttempt() *v1.AttemptID {
@@ -3369,7 +3682,7 @@ type ResolveHolds struct {
 
 func (x *ResolveHolds) Reset() {
 	*x = ResolveHolds{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3694,7 @@ func (x *ResolveHolds) String() string {
 func (*ResolveHolds) ProtoMessage() {}
 
 func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3707,7 @@ func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveHolds.ProtoReflect.Descriptor instead.
 func (*ResolveHolds) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ResolveHolds) GetPatientIndex() uint32 {
@@ -3429,7 +3742,7 @@ type HoldResolution struct {
 
 func (x *HoldResolution) Reset() {
 	*x = HoldResolution{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3754,7 @@ func (x *HoldResolution) String() string {
 func (*HoldResolution) ProtoMessage() {}
 
 func (x *HoldResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3767,7 @@ func (x *HoldResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResolution.ProtoReflect.Descriptor instead.
 func (*HoldResolution) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HoldResolution) GetState() HoldState {
@@ -3483,7 +3796,7 @@ type GetSettlements struct {
 
 func (x *GetSettlements) Reset() {
 	*x = GetSettlements{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3808,7 @@ func (x *GetSettlements) String() string {
 func (*GetSettlements) ProtoMessage() {}
 
 func (x *GetSettlements) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3821,7 @@ func (x *GetSettlements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlements.ProtoReflect.Descriptor instead.
 func (*GetSettlements) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSettlements) GetCursors() []*ShardCursor {
@@ -3528,7 +3841,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3853,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3866,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Settlement) GetShard() uint32 {
@@ -3581,7 +3894,7 @@ type GetCommittedRound struct {
 
 func (x *GetCommittedRound) Reset() {
 	*x = GetCommittedRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3906,7 @@ func (x *GetCommittedRound) String() string {
 func (*GetCommittedRound) ProtoMessage() {}
 
 func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3919,7 @@ func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRound.ProtoReflect.Descriptor instead.
 func (*GetCommittedRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetCommittedRound) GetRequest() *v1.GetCommittedRoundRequest {
@@ -3635,7 +3948,7 @@ type SetSaltKey struct {
 
 func (x *SetSaltKey) Reset() {
 	*x = SetSaltKey{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3960,7 @@ func (x *SetSaltKey) String() string {
 func (*SetSaltKey) ProtoMessage() {}
 
 func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3973,7 @@ func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSaltKey.ProtoReflect.Descriptor instead.
 func (*SetSaltKey) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetSaltKey) GetKey() []byte {
@@ -3679,7 +3992,7 @@ type ListUnrestrictedRecords struct {
 
 func (x *ListUnrestrictedRecords) Reset() {
 	*x = ListUnrestrictedRecords{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +4004,7 @@ func (x *ListUnrestrictedRecords) String() string {
 func (*ListUnrestrictedRecords) ProtoMessage() {}
 
 func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +4017,7 @@ func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnrestrictedRecords.ProtoReflect.Descriptor instead.
 func (*ListUnrestrictedRecords) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListUnrestrictedRecords) GetRequest() *v1.ListAuditRecordsRequest {
@@ -3722,7 +4035,7 @@ type GetDecisionStatistics struct {
 
 func (x *GetDecisionStatistics) Reset() {
 	*x = GetDecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +4047,7 @@ func (x *GetDecisionStatistics) String() string {
 func (*GetDecisionStatistics) ProtoMessage() {}
 
 func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +4060,7 @@ func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionStatistics.ProtoReflect.Descriptor instead.
 func (*GetDecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
 }
 
 type DecisionStatistics struct {
@@ -3767,7 +4080,7 @@ type DecisionStatistics struct {
 
 func (x *DecisionStatistics) Reset() {
 	*x = DecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +4092,7 @@ func (x *DecisionStatistics) String() string {
 func (*DecisionStatistics) ProtoMessage() {}
 
 func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +4105,7 @@ func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionStatistics.ProtoReflect.Descriptor instead.
 func (*DecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DecisionStatistics) GetNowMs() uint64 {
@@ -3864,7 +4177,7 @@ type DecisionGroupRecord struct {
 
 func (x *DecisionGroupRecord) Reset() {
 	*x = DecisionGroupRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +4189,7 @@ func (x *DecisionGroupRecord) String() string {
 func (*DecisionGroupRecord) ProtoMessage() {}
 
 func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +4202,7 @@ func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionGroupRecord.ProtoReflect.Descriptor instead.
 func (*DecisionGroupRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DecisionGroupRecord) GetFormatVersion() uint32 {
@@ -3968,7 +4281,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4293,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4306,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TransactionRecord) GetOutcome() *v1.Outcome {
@@ -4064,7 +4377,7 @@ type QueuedDecisionRecord struct {
 
 func (x *QueuedDecisionRecord) Reset() {
 	*x = QueuedDecisionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4389,7 @@ func (x *QueuedDecisionRecord) String() string {
 func (*QueuedDecisionRecord) ProtoMessage() {}
 
 func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4402,7 @@ func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedDecisionRecord.ProtoReflect.Descriptor instead.
 func (*QueuedDecisionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *QueuedDecisionRecord) GetShard() uint32 {
@@ -4130,7 +4443,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4455,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4468,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LeaseRecord) GetIncarnation() uint64 {
@@ -4230,7 +4543,7 @@ type StagedBlobRecord struct {
 
 func (x *StagedBlobRecord) Reset() {
 	*x = StagedBlobRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4555,7 @@ func (x *StagedBlobRecord) String() string {
 func (*StagedBlobRecord) ProtoMessage() {}
 
 func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4568,7 @@ func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedBlobRecord.ProtoReflect.Descriptor instead.
 func (*StagedBlobRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StagedBlobRecord) GetBlob() *Blob {
@@ -4341,7 +4654,7 @@ type StudyRecord struct {
 
 func (x *StudyRecord) Reset() {
 	*x = StudyRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4666,7 @@ func (x *StudyRecord) String() string {
 func (*StudyRecord) ProtoMessage() {}
 
 func (x *StudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4679,7 @@ func (x *StudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyRecord.ProtoReflect.Descriptor instead.
 func (*StudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StudyRecord) GetDefinition() *CreateStudy {
@@ -4548,7 +4861,7 @@ type ModelRecord struct {
 
 func (x *ModelRecord) Reset() {
 	*x = ModelRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4873,7 @@ func (x *ModelRecord) String() string {
 func (*ModelRecord) ProtoMessage() {}
 
 func (x *ModelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4886,7 @@ func (x *ModelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRecord.ProtoReflect.Descriptor instead.
 func (*ModelRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ModelRecord) GetMetadata() *v1.ModelVersion {
@@ -4612,7 +4925,7 @@ type SaltRecord struct {
 
 func (x *SaltRecord) Reset() {
 	*x = SaltRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +4937,7 @@ func (x *SaltRecord) String() string {
 func (*SaltRecord) ProtoMessage() {}
 
 func (x *SaltRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4950,7 @@ func (x *SaltRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaltRecord.ProtoReflect.Descriptor instead.
 func (*SaltRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SaltRecord) GetKey() []byte {
@@ -4681,7 +4994,7 @@ type TransactionAccessRecord struct {
 
 func (x *TransactionAccessRecord) Reset() {
 	*x = TransactionAccessRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +5006,7 @@ func (x *TransactionAccessRecord) String() string {
 func (*TransactionAccessRecord) ProtoMessage() {}
 
 func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +5019,7 @@ func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionAccessRecord.ProtoReflect.Descriptor instead.
 func (*TransactionAccessRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{51}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TransactionAccessRecord) GetHistoryPosition() uint64 {
@@ -4769,7 +5082,7 @@ type ReadChunk struct {
 
 func (x *ReadChunk) Reset() {
 	*x = ReadChunk{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +5094,7 @@ func (x *ReadChunk) String() string {
 func (*ReadChunk) ProtoMessage() {}
 
 func (x *ReadChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +5107,7 @@ func (x *ReadChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunk.ProtoReflect.Descriptor instead.
 func (*ReadChunk) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{52}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadChunk) GetBlob() *Blob {
@@ -4815,8 +5128,7 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xf1\n" +
-	"\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xfd\v\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -4842,6 +5154,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x10require_policies\x18$ \x01(\v2 .pomona.state.v1.RequirePoliciesH\x00R\x0frequirePolicies\x12J\n" +
 	"\x0fgrant_sequences\x18( \x01(\v2\x1f.pomona.state.v1.GrantSequencesH\x00R\x0egrantSequences\x12V\n" +
 	"\x13report_presumptions\x18) \x01(\v2#.pomona.state.v1.ReportPresumptionsH\x00R\x12reportPresumptions\x12D\n" +
+	"\rrestore_chunk\x18F \x01(\v2\x1d.pomona.state.v1.RestoreChunkH\x00R\frestoreChunk\x12D\n" +
+	"\rrestore_group\x18G \x01(\v2\x1d.pomona.state.v1.RestoreGroupH\x00R\frestoreGroup\x12D\n" +
 	"\x0fattached_chunks\x18< \x03(\v2\x1b.pomona.state.v1.StageChunkR\x0eattachedChunksB\v\n" +
 	"\toperation\"\x84\n" +
 	"\n" +
@@ -4928,14 +5242,31 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x04Blob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\x84\x01\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xd6\x01\n" +
 	"\n" +
 	"StageChunk\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xde\x03\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12-\n" +
+	"\x04kind\x18F \x01(\x0e2\x19.pomona.state.v1.BlobKindR\x04kind\x12!\n" +
+	"\fdata_omitted\x18G \x01(\bR\vdataOmitted\"A\n" +
+	"\fRestoreChunk\x121\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x1b.pomona.state.v1.StageChunkR\x05chunk\"\xdf\x01\n" +
+	"\fRestoreGroup\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\tR\trestoreId\x12%\n" +
+	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x127\n" +
+	"\astudies\x18\x03 \x03(\v2\x1d.pomona.state.v1.StudyRestoreR\astudies\x12)\n" +
+	"\x10charging_studies\x18\x04 \x03(\tR\x0fchargingStudies\x12%\n" +
+	"\x0epauses_studies\x18\x05 \x01(\bR\rpausesStudies\"\x85\x02\n" +
+	"\fStudyRestore\x12\x14\n" +
+	"\x05study\x18\x01 \x01(\tR\x05study\x12E\n" +
+	"\x0frecovered_model\x18\x02 \x01(\v2\x1c.pomona.state.v1.ModelRecordR\x0erecoveredModel\x124\n" +
+	"\x16unrecorded_round_count\x18\x03 \x01(\x04R\x14unrecordedRoundCount\x122\n" +
+	"\x15unrecorded_cost_units\x18\x04 \x03(\x04R\x13unrecordedCostUnits\x12.\n" +
+	"\x13has_optimizer_state\x18\x05 \x01(\bR\x11hasOptimizerState\"\xde\x03\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -5220,7 +5551,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\tReadChunk\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
-	"chunkIndex*q\n" +
+	"chunkIndex*T\n" +
+	"\bBlobKind\x12\x19\n" +
+	"\x15BLOB_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fBLOB_KIND_MODEL\x10\x01\x12\x18\n" +
+	"\x14BLOB_KIND_SEALED_SUM\x10\x02*q\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLD_STATE_UNDECIDED\x10\x01\x12\x16\n" +
@@ -5239,219 +5574,229 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_decision_proto_rawDescData
 }
 
-var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
-	(HoldState)(0),                       // 0: pomona.state.v1.HoldState
-	(*DecisionCommand)(nil),              // 1: pomona.state.v1.DecisionCommand
-	(*DecisionQuery)(nil),                // 2: pomona.state.v1.DecisionQuery
-	(*StudyPage)(nil),                    // 3: pomona.state.v1.StudyPage
-	(*DecisionResult)(nil),               // 4: pomona.state.v1.DecisionResult
-	(*Subject)(nil),                      // 5: pomona.state.v1.Subject
-	(*Reservation)(nil),                  // 6: pomona.state.v1.Reservation
-	(*ShardPatients)(nil),                // 7: pomona.state.v1.ShardPatients
-	(*AdvanceClock)(nil),                 // 8: pomona.state.v1.AdvanceClock
-	(*Blob)(nil),                         // 9: pomona.state.v1.Blob
-	(*StageChunk)(nil),                   // 10: pomona.state.v1.StageChunk
-	(*OpenTransaction)(nil),              // 11: pomona.state.v1.OpenTransaction
-	(*GrantSequences)(nil),               // 12: pomona.state.v1.GrantSequences
-	(*SequenceGrant)(nil),                // 13: pomona.state.v1.SequenceGrant
-	(*Presumption)(nil),                  // 14: pomona.state.v1.Presumption
-	(*PresumptionReport)(nil),            // 15: pomona.state.v1.PresumptionReport
-	(*ReportPresumptions)(nil),           // 16: pomona.state.v1.ReportPresumptions
-	(*AttemptOpening)(nil),               // 17: pomona.state.v1.AttemptOpening
-	(*OpenAttempt)(nil),                  // 18: pomona.state.v1.OpenAttempt
-	(*Admit)(nil),                        // 19: pomona.state.v1.Admit
-	(*Commit)(nil),                       // 20: pomona.state.v1.Commit
-	(*RoundCommit)(nil),                  // 21: pomona.state.v1.RoundCommit
-	(*RequireManifest)(nil),              // 22: pomona.state.v1.RequireManifest
-	(*RequirePolicies)(nil),              // 23: pomona.state.v1.RequirePolicies
-	(*StagedPackage)(nil),                // 24: pomona.state.v1.StagedPackage
-	(*Abort)(nil),                        // 25: pomona.state.v1.Abort
-	(*ConfirmSettlement)(nil),            // 26: pomona.state.v1.ConfirmSettlement
-	(*ShardCursor)(nil),                  // 27: pomona.state.v1.ShardCursor
-	(*RenewLease)(nil),                   // 28: pomona.state.v1.RenewLease
-	(*LeaseRenewal)(nil),                 // 29: pomona.state.v1.LeaseRenewal
-	(*SetStudyState)(nil),                // 30: pomona.state.v1.SetStudyState
-	(*FailRound)(nil),                    // 31: pomona.state.v1.FailRound
-	(*PinModel)(nil),                     // 32: pomona.state.v1.PinModel
-	(*CreateStudy)(nil),                  // 33: pomona.state.v1.CreateStudy
-	(*ReleaseModel)(nil),                 // 34: pomona.state.v1.ReleaseModel
-	(*ResolveHolds)(nil),                 // 35: pomona.state.v1.ResolveHolds
-	(*HoldResolution)(nil),               // 36: pomona.state.v1.HoldResolution
-	(*GetSettlements)(nil),               // 37: pomona.state.v1.GetSettlements
-	(*Settlement)(nil),                   // 38: pomona.state.v1.Settlement
-	(*GetCommittedRound)(nil),            // 39: pomona.state.v1.GetCommittedRound
-	(*SetSaltKey)(nil),                   // 40: pomona.state.v1.SetSaltKey
-	(*ListUnrestrictedRecords)(nil),      // 41: pomona.state.v1.ListUnrestrictedRecords
-	(*GetDecisionStatistics)(nil),        // 42: pomona.state.v1.GetDecisionStatistics
-	(*DecisionStatistics)(nil),           // 43: pomona.state.v1.DecisionStatistics
-	(*DecisionGroupRecord)(nil),          // 44: pomona.state.v1.DecisionGroupRecord
-	(*TransactionRecord)(nil),            // 45: pomona.state.v1.TransactionRecord
-	(*QueuedDecisionRecord)(nil),         // 46: pomona.state.v1.QueuedDecisionRecord
-	(*LeaseRecord)(nil),                  // 47: pomona.state.v1.LeaseRecord
-	(*StagedBlobRecord)(nil),             // 48: pomona.state.v1.StagedBlobRecord
-	(*StudyRecord)(nil),                  // 49: pomona.state.v1.StudyRecord
-	(*ModelRecord)(nil),                  // 50: pomona.state.v1.ModelRecord
-	(*SaltRecord)(nil),                   // 51: pomona.state.v1.SaltRecord
-	(*TransactionAccessRecord)(nil),      // 52: pomona.state.v1.TransactionAccessRecord
-	(*ReadChunk)(nil),                    // 53: pomona.state.v1.ReadChunk
-	(*v1.GetStudyRequest)(nil),           // 54: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 55: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 56: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 57: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 58: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 59: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 60: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 61: pomona.state.v1.ListAccessRecords
-	(*v1.ListPoliciesRequest)(nil),       // 62: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),                     // 63: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 64: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 65: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 66: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 67: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 68: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 69: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 70: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 71: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 72: pomona.v1.ListAccessRecordsResponse
-	(*v1.AttemptID)(nil),                 // 73: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 74: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 75: pomona.v1.SurvivorCertificate
-	(*v1.Policy)(nil),                    // 76: pomona.v1.Policy
-	(v1.LeaseMode)(0),                    // 77: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 78: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 79: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 80: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 81: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 82: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 83: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 84: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 85: pomona.v1.ModelVersion
+	(BlobKind)(0),                        // 0: pomona.state.v1.BlobKind
+	(HoldState)(0),                       // 1: pomona.state.v1.HoldState
+	(*DecisionCommand)(nil),              // 2: pomona.state.v1.DecisionCommand
+	(*DecisionQuery)(nil),                // 3: pomona.state.v1.DecisionQuery
+	(*StudyPage)(nil),                    // 4: pomona.state.v1.StudyPage
+	(*DecisionResult)(nil),               // 5: pomona.state.v1.DecisionResult
+	(*Subject)(nil),                      // 6: pomona.state.v1.Subject
+	(*Reservation)(nil),                  // 7: pomona.state.v1.Reservation
+	(*ShardPatients)(nil),                // 8: pomona.state.v1.ShardPatients
+	(*AdvanceClock)(nil),                 // 9: pomona.state.v1.AdvanceClock
+	(*Blob)(nil),                         // 10: pomona.state.v1.Blob
+	(*StageChunk)(nil),                   // 11: pomona.state.v1.StageChunk
+	(*RestoreChunk)(nil),                 // 12: pomona.state.v1.RestoreChunk
+	(*RestoreGroup)(nil),                 // 13: pomona.state.v1.RestoreGroup
+	(*StudyRestore)(nil),                 // 14: pomona.state.v1.StudyRestore
+	(*OpenTransaction)(nil),              // 15: pomona.state.v1.OpenTransaction
+	(*GrantSequences)(nil),               // 16: pomona.state.v1.GrantSequences
+	(*SequenceGrant)(nil),                // 17: pomona.state.v1.SequenceGrant
+	(*Presumption)(nil),                  // 18: pomona.state.v1.Presumption
+	(*PresumptionReport)(nil),            // 19: pomona.state.v1.PresumptionReport
+	(*ReportPresumptions)(nil),           // 20: pomona.state.v1.ReportPresumptions
+	(*AttemptOpening)(nil),               // 21: pomona.state.v1.AttemptOpening
+	(*OpenAttempt)(nil),                  // 22: pomona.state.v1.OpenAttempt
+	(*Admit)(nil),                        // 23: pomona.state.v1.Admit
+	(*Commit)(nil),                       // 24: pomona.state.v1.Commit
+	(*RoundCommit)(nil),                  // 25: pomona.state.v1.RoundCommit
+	(*RequireManifest)(nil),              // 26: pomona.state.v1.RequireManifest
+	(*RequirePolicies)(nil),              // 27: pomona.state.v1.RequirePolicies
+	(*StagedPackage)(nil),                // 28: pomona.state.v1.StagedPackage
+	(*Abort)(nil),                        // 29: pomona.state.v1.Abort
+	(*ConfirmSettlement)(nil),            // 30: pomona.state.v1.ConfirmSettlement
+	(*ShardCursor)(nil),                  // 31: pomona.state.v1.ShardCursor
+	(*RenewLease)(nil),                   // 32: pomona.state.v1.RenewLease
+	(*LeaseRenewal)(nil),                 // 33: pomona.state.v1.LeaseRenewal
+	(*SetStudyState)(nil),                // 34: pomona.state.v1.SetStudyState
+	(*FailRound)(nil),                    // 35: pomona.state.v1.FailRound
+	(*PinModel)(nil),                     // 36: pomona.state.v1.PinModel
+	(*CreateStudy)(nil),                  // 37: pomona.state.v1.CreateStudy
+	(*ReleaseModel)(nil),                 // 38: pomona.state.v1.ReleaseModel
+	(*ResolveHolds)(nil),                 // 39: pomona.state.v1.ResolveHolds
+	(*HoldResolution)(nil),               // 40: pomona.state.v1.HoldResolution
+	(*GetSettlements)(nil),               // 41: pomona.state.v1.GetSettlements
+	(*Settlement)(nil),                   // 42: pomona.state.v1.Settlement
+	(*GetCommittedRound)(nil),            // 43: pomona.state.v1.GetCommittedRound
+	(*SetSaltKey)(nil),                   // 44: pomona.state.v1.SetSaltKey
+	(*ListUnrestrictedRecords)(nil),      // 45: pomona.state.v1.ListUnrestrictedRecords
+	(*GetDecisionStatistics)(nil),        // 46: pomona.state.v1.GetDecisionStatistics
+	(*DecisionStatistics)(nil),           // 47: pomona.state.v1.DecisionStatistics
+	(*DecisionGroupRecord)(nil),          // 48: pomona.state.v1.DecisionGroupRecord
+	(*TransactionRecord)(nil),            // 49: pomona.state.v1.TransactionRecord
+	(*QueuedDecisionRecord)(nil),         // 50: pomona.state.v1.QueuedDecisionRecord
+	(*LeaseRecord)(nil),                  // 51: pomona.state.v1.LeaseRecord
+	(*StagedBlobRecord)(nil),             // 52: pomona.state.v1.StagedBlobRecord
+	(*StudyRecord)(nil),                  // 53: pomona.state.v1.StudyRecord
+	(*ModelRecord)(nil),                  // 54: pomona.state.v1.ModelRecord
+	(*SaltRecord)(nil),                   // 55: pomona.state.v1.SaltRecord
+	(*TransactionAccessRecord)(nil),      // 56: pomona.state.v1.TransactionAccessRecord
+	(*ReadChunk)(nil),                    // 57: pomona.state.v1.ReadChunk
+	(*v1.GetStudyRequest)(nil),           // 58: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 59: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 60: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 61: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 62: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 63: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 64: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 65: pomona.state.v1.ListAccessRecords
+	(*v1.ListPoliciesRequest)(nil),       // 66: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),                     // 67: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 68: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 69: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 70: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 71: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 72: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 73: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 74: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 75: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 76: pomona.v1.ListAccessRecordsResponse
+	(*v1.AttemptID)(nil),                 // 77: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 78: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 79: pomona.v1.SurvivorCertificate
+	(*v1.Policy)(nil),                    // 80: pomona.v1.Policy
+	(v1.LeaseMode)(0),                    // 81: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 82: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 83: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 84: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 85: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 86: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 87: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 88: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 89: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
-	8,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
-	10,  // 1: pomona.state.v1.DecisionCommand.stage_chunk:type_name -> pomona.state.v1.StageChunk
-	11,  // 2: pomona.state.v1.DecisionCommand.open_transaction:type_name -> pomona.state.v1.OpenTransaction
-	18,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
-	19,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
-	20,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
-	25,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
-	26,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
-	28,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
-	33,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
-	30,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
-	34,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
-	31,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
-	32,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
-	40,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
-	22,  // 15: pomona.state.v1.DecisionCommand.require_manifest:type_name -> pomona.state.v1.RequireManifest
-	23,  // 16: pomona.state.v1.DecisionCommand.require_policies:type_name -> pomona.state.v1.RequirePolicies
-	12,  // 17: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
-	16,  // 18: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
-	10,  // 19: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
-	5,   // 20: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	35,  // 21: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	37,  // 22: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	54,  // 23: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	55,  // 24: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	56,  // 25: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	57,  // 26: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	58,  // 27: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	39,  // 28: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	42,  // 29: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	59,  // 30: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	60,  // 31: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	61,  // 32: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	41,  // 33: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	62,  // 34: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
-	53,  // 35: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	3,   // 36: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
-	63,  // 37: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	64,  // 38: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	6,   // 39: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	65,  // 40: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	66,  // 41: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	36,  // 42: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	38,  // 43: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	67,  // 44: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	68,  // 45: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	69,  // 46: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	70,  // 47: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	43,  // 48: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	71,  // 49: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	72,  // 50: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	23,  // 51: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
-	13,  // 52: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	9,   // 53: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	9,   // 54: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	9,   // 55: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	73,  // 56: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	74,  // 57: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	7,   // 58: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	7,   // 59: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	9,   // 60: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	74,  // 61: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	14,  // 62: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	15,  // 63: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	7,   // 64: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	74,  // 65: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	15,  // 66: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	17,  // 67: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	5,   // 68: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	7,   // 69: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	15,  // 70: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	5,   // 71: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	9,   // 72: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	21,  // 73: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	7,   // 74: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	15,  // 75: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	75,  // 76: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	9,   // 77: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	9,   // 78: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	24,  // 79: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	9,   // 80: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	76,  // 81: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
-	9,   // 82: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	5,   // 83: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	27,  // 84: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	29,  // 85: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	77,  // 86: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	78,  // 87: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	73,  // 88: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	9,   // 89: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	73,  // 90: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	9,   // 91: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	9,   // 92: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	79,  // 93: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	80,  // 94: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	81,  // 95: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	0,   // 96: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	27,  // 97: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	82,  // 98: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	83,  // 99: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	59,  // 100: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	27,  // 101: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	51,  // 102: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	64,  // 103: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	6,   // 104: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	84,  // 105: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	9,   // 106: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	33,  // 107: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	78,  // 108: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	21,  // 109: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	50,  // 110: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	9,   // 111: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	81,  // 112: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	85,  // 113: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	9,   // 114: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	9,   // 115: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	9,   // 116: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	9,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
+	11,  // 1: pomona.state.v1.DecisionCommand.stage_chunk:type_name -> pomona.state.v1.StageChunk
+	15,  // 2: pomona.state.v1.DecisionCommand.open_transaction:type_name -> pomona.state.v1.OpenTransaction
+	22,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
+	23,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
+	24,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
+	29,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
+	30,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
+	32,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
+	37,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
+	34,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
+	38,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
+	35,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
+	36,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
+	44,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
+	26,  // 15: pomona.state.v1.DecisionCommand.require_manifest:type_name -> pomona.state.v1.RequireManifest
+	27,  // 16: pomona.state.v1.DecisionCommand.require_policies:type_name -> pomona.state.v1.RequirePolicies
+	16,  // 17: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
+	20,  // 18: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
+	12,  // 19: pomona.state.v1.DecisionCommand.restore_chunk:type_name -> pomona.state.v1.RestoreChunk
+	13,  // 20: pomona.state.v1.DecisionCommand.restore_group:type_name -> pomona.state.v1.RestoreGroup
+	11,  // 21: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	6,   // 22: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	39,  // 23: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	41,  // 24: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	58,  // 25: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	59,  // 26: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	60,  // 27: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	61,  // 28: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	62,  // 29: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	43,  // 30: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	46,  // 31: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	63,  // 32: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	64,  // 33: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	65,  // 34: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	45,  // 35: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	66,  // 36: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
+	57,  // 37: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	4,   // 38: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
+	67,  // 39: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	68,  // 40: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	7,   // 41: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	69,  // 42: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	70,  // 43: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	40,  // 44: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	42,  // 45: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	71,  // 46: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	72,  // 47: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	73,  // 48: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	74,  // 49: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	47,  // 50: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	75,  // 51: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	76,  // 52: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	27,  // 53: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
+	17,  // 54: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	10,  // 55: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	10,  // 56: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	10,  // 57: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	77,  // 58: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	78,  // 59: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	8,   // 60: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	8,   // 61: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	10,  // 62: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	0,   // 63: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
+	11,  // 64: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
+	14,  // 65: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
+	54,  // 66: pomona.state.v1.StudyRestore.recovered_model:type_name -> pomona.state.v1.ModelRecord
+	78,  // 67: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	18,  // 68: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	19,  // 69: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	8,   // 70: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	78,  // 71: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	19,  // 72: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	21,  // 73: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	6,   // 74: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 75: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	19,  // 76: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	6,   // 77: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	10,  // 78: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	25,  // 79: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	8,   // 80: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	19,  // 81: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	79,  // 82: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10,  // 83: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	10,  // 84: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	28,  // 85: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	10,  // 86: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	80,  // 87: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	10,  // 88: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	6,   // 89: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	31,  // 90: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	33,  // 91: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	81,  // 92: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	82,  // 93: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	77,  // 94: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 95: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	77,  // 96: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 97: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	10,  // 98: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	83,  // 99: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	84,  // 100: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	85,  // 101: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	1,   // 102: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	31,  // 103: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	86,  // 104: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	87,  // 105: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	63,  // 106: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	31,  // 107: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	55,  // 108: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	68,  // 109: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 110: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	88,  // 111: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 112: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	37,  // 113: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	82,  // 114: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	25,  // 115: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	54,  // 116: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 117: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	85,  // 118: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	89,  // 119: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 120: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 121: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 122: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -5480,6 +5825,8 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_RequirePolicies)(nil),
 		(*DecisionCommand_GrantSequences)(nil),
 		(*DecisionCommand_ReportPresumptions)(nil),
+		(*DecisionCommand_RestoreChunk)(nil),
+		(*DecisionCommand_RestoreGroup)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[1].OneofWrappers = []any{
 		(*DecisionQuery_GetOutcome)(nil),
@@ -5503,14 +5850,14 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*Subject_Attempt)(nil),
 		(*Subject_Transaction)(nil),
 	}
-	file_pomona_state_v1_decision_proto_msgTypes[29].OneofWrappers = []any{}
+	file_pomona_state_v1_decision_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   53,
+			NumEnums:      2,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

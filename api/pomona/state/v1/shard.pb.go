@@ -34,6 +34,7 @@ type ShardCommand struct {
 	//	*ShardCommand_UpdateMerge
 	//	*ShardCommand_WithdrawPatients
 	//	*ShardCommand_DeclarePriorSpend
+	//	*ShardCommand_RestoreShard
 	Operation     isShardCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -148,6 +149,15 @@ func (x *ShardCommand) GetDeclarePriorSpend() *DeclarePriorSpend {
 	return nil
 }
 
+func (x *ShardCommand) GetRestoreShard() *RestoreShard {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_RestoreShard); ok {
+			return x.RestoreShard
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Operation interface {
 	isShardCommand_Operation()
 }
@@ -184,6 +194,10 @@ type ShardCommand_DeclarePriorSpend struct {
 	DeclarePriorSpend *DeclarePriorSpend `protobuf:"bytes,52,opt,name=declare_prior_spend,json=declarePriorSpend,proto3,oneof"`
 }
 
+type ShardCommand_RestoreShard struct {
+	RestoreShard *RestoreShard `protobuf:"bytes,70,opt,name=restore_shard,json=restoreShard,proto3,oneof"`
+}
+
 func (*ShardCommand_Enroll) isShardCommand_Operation() {}
 
 func (*ShardCommand_WithdrawConsent) isShardCommand_Operation() {}
@@ -199,6 +213,8 @@ func (*ShardCommand_UpdateMerge) isShardCommand_Operation() {}
 func (*ShardCommand_WithdrawPatients) isShardCommand_Operation() {}
 
 func (*ShardCommand_DeclarePriorSpend) isShardCommand_Operation() {}
+
+func (*ShardCommand_RestoreShard) isShardCommand_Operation() {}
 
 type ShardQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3201,7 +3217,7 @@ var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\xcd\x04\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\x93\x05\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
@@ -3210,7 +3226,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x15record_statement_read\x18\x1e \x01(\v2$.pomona.state.v1.RecordStatementReadH\x00R\x13recordStatementRead\x12A\n" +
 	"\fupdate_merge\x182 \x01(\v2\x1c.pomona.state.v1.UpdateMergeH\x00R\vupdateMerge\x12P\n" +
 	"\x11withdraw_patients\x183 \x01(\v2!.pomona.state.v1.WithdrawPatientsH\x00R\x10withdrawPatients\x12T\n" +
-	"\x13declare_prior_spend\x184 \x01(\v2\".pomona.state.v1.DeclarePriorSpendH\x00R\x11declarePriorSpendB\v\n" +
+	"\x13declare_prior_spend\x184 \x01(\v2\".pomona.state.v1.DeclarePriorSpendH\x00R\x11declarePriorSpend\x12D\n" +
+	"\rrestore_shard\x18F \x01(\v2\x1d.pomona.state.v1.RestoreShardH\x00R\frestoreShardB\v\n" +
 	"\toperation\"\xdc\x06\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
@@ -3525,20 +3542,21 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*MergeState)(nil),                       // 35: pomona.state.v1.MergeState
 	(*UpdateMerge)(nil),                      // 36: pomona.state.v1.UpdateMerge
 	(*WithdrawPatients)(nil),                 // 37: pomona.state.v1.WithdrawPatients
-	(*v1.ListBudgetsRequest)(nil),            // 38: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 39: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 40: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.Error)(nil),                         // 41: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 42: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 43: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 44: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 45: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 46: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 47: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 48: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 49: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.Policy)(nil),                        // 50: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 51: pomona.v1.Statement
+	(*RestoreShard)(nil),                     // 38: pomona.state.v1.RestoreShard
+	(*v1.ListBudgetsRequest)(nil),            // 39: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 40: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 41: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.Error)(nil),                         // 42: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 43: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 44: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 45: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 46: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 47: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 48: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 49: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 50: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.Policy)(nil),                        // 51: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 52: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -3549,62 +3567,63 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	36, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
 	37, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
 	30, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
-	12, // 8: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	13, // 9: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	38, // 10: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	33, // 11: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	34, // 12: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	39, // 13: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	17, // 14: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	40, // 15: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	7,  // 16: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	8,  // 17: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	15, // 18: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	41, // 19: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	42, // 20: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	43, // 21: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	14, // 22: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	44, // 23: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	45, // 24: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	18, // 25: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	46, // 26: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	47, // 27: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	48, // 28: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	49, // 29: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	50, // 30: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	5,  // 31: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	5,  // 32: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	5,  // 33: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	8,  // 34: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	11, // 35: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	50, // 36: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	16, // 37: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	51, // 38: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	23, // 39: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	35, // 40: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	28, // 41: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	31, // 42: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	23, // 43: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	8,  // 44: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	50, // 45: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	20, // 46: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	24, // 47: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	32, // 48: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	28, // 49: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	31, // 50: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	29, // 51: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
-	35, // 52: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	29, // 53: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	28, // 54: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	35, // 55: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	5,  // 56: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	31, // 57: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	5,  // 58: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	38, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
+	12, // 9: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	13, // 10: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	39, // 11: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	33, // 12: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	34, // 13: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	40, // 14: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	17, // 15: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	41, // 16: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	7,  // 17: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	8,  // 18: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	15, // 19: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	42, // 20: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	43, // 21: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	44, // 22: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	14, // 23: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	45, // 24: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	46, // 25: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	18, // 26: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	47, // 27: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	48, // 28: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	49, // 29: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	50, // 30: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	51, // 31: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	5,  // 32: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	5,  // 33: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	5,  // 34: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	8,  // 35: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	11, // 36: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	51, // 37: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	16, // 38: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	52, // 39: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	23, // 40: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	35, // 41: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	28, // 42: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	31, // 43: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	23, // 44: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	8,  // 45: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	51, // 46: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	20, // 47: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	24, // 48: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	32, // 49: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	28, // 50: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	31, // 51: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	29, // 52: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	35, // 53: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	29, // 54: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	28, // 55: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	35, // 56: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	5,  // 57: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	31, // 58: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	5,  // 59: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -3612,6 +3631,7 @@ func file_pomona_state_v1_shard_proto_init() {
 	if File_pomona_state_v1_shard_proto != nil {
 		return
 	}
+	file_pomona_state_v1_restore_proto_init()
 	file_pomona_state_v1_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*ShardCommand_Enroll)(nil),
 		(*ShardCommand_WithdrawConsent)(nil),
@@ -3621,6 +3641,7 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardCommand_UpdateMerge)(nil),
 		(*ShardCommand_WithdrawPatients)(nil),
 		(*ShardCommand_DeclarePriorSpend)(nil),
+		(*ShardCommand_RestoreShard)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShardQuery_Resolve)(nil),

@@ -132,6 +132,8 @@ func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.Shard
 		return shard.withdrawPatients(operation.WithdrawPatients)
 	case *statev1.ShardCommand_DeclarePriorSpend:
 		return shard.declareForKeptTokens(operation.DeclarePriorSpend)
+	case *statev1.ShardCommand_RestoreShard:
+		return shard.restoreShard(operation.RestoreShard)
 	default:
 		return reject(apierror.InvalidArgument, "shard command has no known operation")
 	}

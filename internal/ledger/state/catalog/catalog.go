@@ -73,6 +73,9 @@ func (catalog *Catalog) Apply(encodedCommand []byte) []byte {
 	if command.GetAdvanceCeilingCursor() != nil {
 		return catalog.advanceCeilingCursor(command.GetAdvanceCeilingCursor())
 	}
+	if command.GetRestoreCatalog() != nil {
+		return catalog.restoreCatalog(command.GetRestoreCatalog())
+	}
 	next, err := placement.ApplyCommand(catalog.record.Placement, &command)
 	if err != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Error: err})

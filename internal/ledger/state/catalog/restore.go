@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,28 +10,51 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
-	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // removedNodesKey holds a Placement with only the removed nodes of the ledgers that restores have replaced.
 const removedNodesKey = "removed_nodes"
 
-// PrepareRestore removes the placement from a backup's catalog, so that the restored cluster stores its own. It returns
-// the policies in order of ID, and the nodes of the removed placement with those that were removed before earlier
-// restores. lostNodes is empty if there is no placement.
-func (catalog *Catalog) PrepareRestore() (policies []*pomonav1.Policy, lostNodes []*pomonav1.LedgerNode) {
-	for _, created := range catalog.record.Policies {
-		policies = append(policies, created.Policy)
+// restoreCatalog returns the policies, and the removed placement with the nodes that earlier restores found removed.
+//
+// The catalog's log may end before that of a group which has stored a later policy. A policy ID must never name two
+// policies, because costs and patients are indexed by it, so the catalog adopts those.
+func (catalog *Catalog) restoreCatalog(command *statev1.RestoreCatalog) []byte {
+	record := catalog.record
+	for _, policy := range command.Policies {
+		if policy.GetId() >= budget.MaxPolicyCount {
+			return reject(apierror.InvalidArgument, "policy %q has id %d, expected less than %d", policy.Name, policy.Id, budget.MaxPolicyCount)
+		}
 	}
-	if lostNodes = catalog.record.Placement.GetNodes(); len(lostNodes) > 0 {
-		lostNodes = catalog.InheritRemovedNodes(lostNodes)
+	for _, policy := range slices.SortedStableFunc(slices.Values(command.Policies), func(first, second *pomonav1.Policy) int {
+		return int(first.Id) - int(second.Id)
+	}) {
+		for id := uint32(len(record.Policies)); id <= policy.Id; id++ {
+			adopted := proto.CloneOf(policy)
+			if adopted.Id = id; id < policy.Id {
+				// No patient has this policy, and only its ID is known.
+				adopted.Name = fmt.Sprintf("lost-policy-%d", id)
+			}
+			record.Policies = append(record.Policies, &statev1.CreatePolicy{Policy: adopted})
+		}
+		if stored := record.Policies[policy.Id].Policy; policy.UpdateCount > stored.UpdateCount && policy.MaxAllowanceShare > 0 {
+			stored.MaxAllowanceShare, stored.UpdateCount = policy.MaxAllowanceShare, policy.UpdateCount
+		}
 	}
-	// A shard's backup may precede the commands that the cursor covers.
+	result := &statev1.CatalogResult{Placement: record.Placement}
+	if result.Placement != nil {
+		result.Placement.Nodes = catalog.InheritRemovedNodes(result.Placement.Nodes)
+	}
+	for _, created := range record.Policies {
+		result.Policies = append(result.Policies, created.Policy)
+	}
+	// A shard's log may end before the commands that the cursor covers.
 	catalog.store.Delete([]byte(ceilingCursorKey))
-	catalog.record.Placement = nil
+	record.Placement = nil
 	catalog.saveRecord()
-	return policies, lostNodes
+	return statestore.Marshal(result)
 }
 
 // InheritRemovedNodes appends the stored nodes that nodes lacks, and stores the removed ones of the result. A restored
@@ -52,34 +74,7 @@ func (catalog *Catalog) InheritRemovedNodes(nodes []*pomonav1.LedgerNode) []*pom
 	return nodes
 }
 
-// RestorePolicy appends a policy that the backup lacks, and sets its ID. The request that created it is lost.
-func (catalog *Catalog) RestorePolicy(policy *pomonav1.Policy) error {
-	if policy.Order < accounting.MinOrder || policy.Order > accounting.MaxOrder {
-		return fmt.Errorf("order is %d, expected %d to %d", policy.Order, accounting.MinOrder, accounting.MaxOrder)
-	}
-	if len(catalog.record.Policies) == budget.MaxPolicyCount {
-		return fmt.Errorf("it would exceed the limit of %d policies", budget.MaxPolicyCount)
-	}
-	policy.Id = uint32(len(catalog.record.Policies))
-	catalog.record.Policies = append(catalog.record.Policies, &statev1.CreatePolicy{Policy: policy})
-	catalog.saveRecord()
-	return nil
-}
-
-// RestoreCeiling applies the ceiling of updated if it is newer and lower than the backup's. It raises none, because
-// updated may not be the lost ledger's last version.
-func (catalog *Catalog) RestoreCeiling(updated *pomonav1.Policy) {
-	for _, created := range catalog.record.Policies {
-		if policy := created.Policy; policy.Name == updated.Name && updated.UpdateCount > policy.UpdateCount && updated.MaxAllowanceShare > 0 {
-			// A policy of version 1 has no ceiling.
-			policy.MaxAllowanceShare = min(cmp.Or(policy.MaxAllowanceShare, 1), updated.MaxAllowanceShare)
-			policy.UpdateCount = updated.UpdateCount
-			catalog.saveRecord()
-		}
-	}
-}
-
-// matchesRestoredPolicy reports whether existing is from [Catalog.RestorePolicy], and has the allowance of policy. Of
+// matchesRestoredPolicy reports whether existing is from a restore, and has the allowance of policy. Of
 // epsilon and the capacity, one is derived, and can differ in its last bits.
 func matchesRestoredPolicy(existing *statev1.CreatePolicy, policy *pomonav1.Policy) bool {
 	restored := existing.Policy

@@ -2,6 +2,7 @@ package decision
 
 import (
 	"bytes"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -83,4 +84,33 @@ func extractField(message []byte, fieldNumber protowire.Number) (values [][]byte
 		return values, message[keptStart:]
 	}
 	return values, append(otherFields, message[keptStart:]...)
+}
+
+// OmitLargeValues returns a marshalled DecisionCommand as the archive's log stores it: without the data of models and of
+// sealed sums. modelChunks are the omitted chunks of models, whose data aliases encodedCommand. A command without such
+// chunks, or a malformed one, is returned as it is.
+func OmitLargeValues(encodedCommand []byte) (stripped []byte, modelChunks []*statev1.StageChunk) {
+	stripped = encodedCommand
+	for _, fieldNumber := range []protowire.Number{stageChunkNumber, attachedChunksNumber} {
+		encodedChunks, otherFields := extractField(stripped, fieldNumber)
+		var encodedFields []byte
+		hasOmission := false
+		for _, encodedChunk := range encodedChunks {
+			// The group rejects an invalid chunk, and so must the replay.
+			if chunk, err := decodeChunk(encodedChunk); err == nil && validateChunk(chunk) == nil &&
+				chunk.Kind != statev1.BlobKind_BLOB_KIND_UNSPECIFIED {
+				if chunk.Kind == statev1.BlobKind_BLOB_KIND_MODEL {
+					modelChunks = append(modelChunks, chunk)
+				}
+				encodedChunk, hasOmission = protocodec.MustMarshal(&statev1.StageChunk{
+					Blob: chunk.Blob, ChunkIndex: chunk.ChunkIndex, Tenant: chunk.Tenant, Kind: chunk.Kind, DataOmitted: true,
+				}), true
+			}
+			encodedFields = protowire.AppendBytes(protowire.AppendTag(encodedFields, fieldNumber, protowire.BytesType), encodedChunk)
+		}
+		if hasOmission {
+			stripped = slices.Concat(otherFields, encodedFields)
+		}
+	}
+	return stripped, modelChunks
 }

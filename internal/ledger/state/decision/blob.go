@@ -48,15 +48,28 @@ func makeChunkKey(blob *statev1.Blob, chunkIndex uint32) []byte {
 	return binary.BigEndian.AppendUint32(statestore.AppendIntegerKey([]byte{chunkPrefix}, blob.Id), chunkIndex)
 }
 
-func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionResult {
-	blob := command.Blob
-	if blob.GetSizeBytes() > MaxBlobSize || command.ChunkIndex >= countChunks(blob) {
+// validateChunk checks the chunk's index and length against its blob.
+func validateChunk(command *statev1.StageChunk) *statev1.DecisionResult {
+	blob := command.GetBlob()
+	if blob.GetSizeBytes() > MaxBlobSize || command.GetChunkIndex() >= countChunks(blob) {
 		return reject(apierror.InvalidArgument, "chunk_index %d of a blob of %d bytes is out of range; the limit is %d bytes",
-			command.ChunkIndex, blob.GetSizeBytes(), MaxBlobSize)
+			command.GetChunkIndex(), blob.GetSizeBytes(), MaxBlobSize)
 	}
-	if expectedLength := min(blob.SizeBytes-uint64(command.ChunkIndex)*ChunkSize, ChunkSize); uint64(len(command.Data)) != expectedLength {
+	expectedLength := min(blob.SizeBytes-uint64(command.ChunkIndex)*ChunkSize, ChunkSize)
+	if command.DataOmitted {
+		expectedLength = 0
+	}
+	if uint64(len(command.Data)) != expectedLength {
 		return reject(apierror.InvalidArgument, "chunk %d has %d bytes, expected %d", command.ChunkIndex, len(command.Data), expectedLength)
 	}
+	return nil
+}
+
+func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionResult {
+	if rejection := validateChunk(command); rejection != nil {
+		return rejection
+	}
+	blob := command.Blob
 	staged := group.stagedBlobs.Get(blob.Id)
 	if staged == nil {
 		// A delayed duplicate must not stage a claimed blob again: its expiry would delete it.

@@ -74,6 +74,9 @@ type Group struct {
 	studies     *statestore.Table[string, *statev1.StudyRecord]
 	leases      *statestore.Table[uint64, *statev1.LeaseRecord]
 	stagedBlobs *statestore.Table[uint64, *statev1.StagedBlobRecord]
+
+	// recovery is nil except in the replay of a restore. It observes commands, and affects none.
+	recovery *Recovery
 }
 
 // Apply executes a marshalled DecisionCommand and returns a marshalled DecisionResult.
@@ -160,6 +163,10 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 		return group.failRound(operation.FailRound)
 	case *statev1.DecisionCommand_PinModel:
 		return group.pinModel(operation.PinModel)
+	case *statev1.DecisionCommand_RestoreChunk:
+		return group.restoreChunk(operation.RestoreChunk.GetChunk())
+	case *statev1.DecisionCommand_RestoreGroup:
+		return group.restoreGroup(operation.RestoreGroup)
 	default:
 		return reject(apierror.InvalidArgument, "decision command has no known operation")
 	}

@@ -44,6 +44,7 @@ func (group *Group) deleteUnretainedModels(study *statev1.StudyRecord) {
 		if position >= firstRetainedPosition || model.Metadata.Pinned || isLastGood {
 			retained = append(retained, model)
 		} else {
+			group.recovery.keepModel(study, model)
 			group.deleteBlobs(model.Weights, model.Survivors)
 		}
 	}

@@ -95,6 +95,7 @@ func (group *Group) confirmSettlement(command *statev1.ConfirmSettlement) *state
 		return rejection
 	}
 	for _, confirmed := range command.Cursors {
+		group.recovery.keepDecisions(confirmed.Shard, confirmed.Cursor)
 		group.queues[confirmed.Shard].advanceCursor(confirmed.Cursor)
 	}
 	return &statev1.DecisionResult{}

@@ -1,0 +1,140 @@
+package decision
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+)
+
+// ShardHold is one shard's hold for a transaction of this group.
+type ShardHold struct {
+	Shard    uint32
+	Sequence uint64
+}
+
+// Recovery observes the replay of a group's archived log, and keeps two things that the group discards and a restore
+// needs. It changes no state.
+//
+//   - A decision that a shard has confirmed. The shard's archived log may end before it settled the hold.
+//   - A version that the retention rule has deleted. Models are archived after the log, so all later ones may be missing.
+type Recovery struct {
+	group *Group
+	// decisions has nil for a hold whose decision has not been discarded.
+	decisions map[ShardHold]*statev1.ShardDecision
+	// deletedByStudy is in order of deletion. Only its first element can have weights.
+	deletedByStudy map[string][]deletedModel
+}
+
+type deletedModel struct {
+	record *statev1.ModelRecord
+	// weights is nil if the group had a placeholder.
+	weights []byte
+}
+
+// StartRecovery must precede the replay. holds are those that the replayed shards have.
+func (group *Group) StartRecovery(holds []ShardHold) *Recovery {
+	group.recovery = &Recovery{group, map[ShardHold]*statev1.ShardDecision{}, map[string][]deletedModel{}}
+	for _, hold := range holds {
+		group.recovery.decisions[hold] = nil
+	}
+	return group.recovery
+}
+
+// keepDecisions precedes the removal of the shard's decisions before cursor. recovery may be nil.
+func (recovery *Recovery) keepDecisions(shard uint32, cursor uint64) {
+	if recovery == nil {
+		return
+	}
+	queue := &recovery.group.queues[shard]
+	for _, decision := range queue.decisions[:max(cursor, queue.cursor)-queue.cursor] {
+		hold := ShardHold{shard, decision.Sequence}
+		if _, isHeld := recovery.decisions[hold]; isHeld && len(decision.AbortedBitmap) == 0 {
+			recovery.decisions[hold] = decision
+		}
+	}
+}
+
+// keepModel precedes the deletion of model. recovery may be nil.
+func (recovery *Recovery) keepModel(study *statev1.StudyRecord, model *statev1.ModelRecord) {
+	if recovery == nil {
+		return
+	}
+	group, name := recovery.group, study.Definition.Name
+	deleted := recovery.deletedByStudy[name]
+	switch {
+	case len(deleted) > 0 && deleted[0].record.Metadata.Version > model.Metadata.Version:
+		// An old version was unpinned.
+	case group.isBlobComplete(model.Weights):
+		recovery.deletedByStudy[name] = []deletedModel{{model, group.readBlob(model.Weights)}}
+	default:
+		recovery.deletedByStudy[name] = append(deleted, deletedModel{record: model})
+	}
+}
+
+// FindDecision returns nil if the replayed log has no decision on hold. It must precede the RestoreGroup command.
+func (recovery *Recovery) FindDecision(hold ShardHold) *statev1.ShardDecision {
+	return cmp.Or(recovery.decisions[hold], recovery.group.queues[hold.Shard].decisionsBySequence[hold.Sequence])
+}
+
+// GetNextSequence returns the lowest sequence number that the replayed log has not used.
+func (recovery *Recovery) GetNextSequence() uint64 { return recovery.group.nextSequence }
+
+// ListPolicies returns the policies that the group requires.
+func (recovery *Recovery) ListPolicies() []*pomonav1.Policy {
+	return recovery.group.requiredPolicies.Policies
+}
+
+// ReadModelFunc returns a version's weights and optimizer state from the archive, or nil if it lacks them.
+type ReadModelFunc func(version uint64) (weights, optimizerState []byte)
+
+// RecoverModels passes to apply the RestoreChunk commands that replace the study's placeholders, and returns the
+// study's part of the RestoreGroup command. It accepts only weights with the hash that their release recorded.
+func (recovery *Recovery) RecoverModels(
+	studyName string, readModel ReadModelFunc, apply func(*statev1.DecisionCommand),
+) *statev1.StudyRestore {
+	group, study := recovery.group, recovery.group.studies.Get(studyName)
+	storeBlob := func(blob *statev1.Blob, value []byte) {
+		_, commands := SplitBlob(blob.GetId(), value)
+		for _, command := range commands {
+			apply(&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RestoreChunk{
+				RestoreChunk: &statev1.RestoreChunk{Chunk: command.GetStageChunk()},
+			}})
+		}
+	}
+	// Each call of recoverModel names a later version than the last one that succeeded.
+	var newest *statev1.ModelRecord
+	var newestOptimizerState []byte
+	recoverModel := func(model *statev1.ModelRecord, weights []byte) bool {
+		var optimizerState []byte
+		if weights == nil && !group.isBlobComplete(model.Weights) {
+			weights, optimizerState = readModel(model.Metadata.Version)
+			if hash := sha256.Sum256(weights); !bytes.Equal(hash[:], model.Metadata.Sha256) {
+				return false
+			}
+		}
+		storeBlob(model.Weights, weights)
+		newest, newestOptimizerState = model, optimizerState
+		return true
+	}
+	for _, model := range study.Models {
+		recoverModel(model, nil)
+	}
+	restore := &statev1.StudyRestore{Study: studyName}
+	for _, deleted := range slices.Backward(recovery.deletedByStudy[studyName]) {
+		model := deleted.record
+		if (newest == nil || model.Metadata.Version > newest.Metadata.Version) && recoverModel(model, deleted.weights) {
+			restore.RecoveredModel = &statev1.ModelRecord{Metadata: model.Metadata, Weights: model.Weights}
+			break
+		}
+	}
+	// Every optimizer state of a study has the same size.
+	if size := uint64(len(newestOptimizerState)); size > 0 && size == study.OptimizerState.GetSizeBytes() {
+		storeBlob(study.OptimizerState, newestOptimizerState)
+		restore.HasOptimizerState = true
+	}
+	return restore
+}

@@ -19,19 +19,28 @@ const cachedChunkCount = 32
 // backup. It reads chunks on demand and keeps writes in memory, so the group may be larger than memory. It reports a
 // failed read by calling [storage.Fail], and is not safe for concurrent use.
 type KeySpace struct {
-	ctx        context.Context
-	repository Repository
-	chunks     []*statev1.ChunkReference
-	cache      *simplelru.LRU[int, []*statev1.KeyValuePair]
+	readPairs ChunkReader
+	chunks    []*statev1.ChunkReference
+	cache     *simplelru.LRU[int, []*statev1.KeyValuePair]
 	// writes has nil for a deleted key.
 	writes map[string]*statev1.KeyValuePair
 }
 
 // OpenKeySpace returns the key space of group. ctx applies to all of its reads.
 func (repository Repository) OpenKeySpace(ctx context.Context, group *statev1.GroupBackup) *KeySpace {
+	return NewKeySpace(group, func(chunk *statev1.ChunkReference) ([]*statev1.KeyValuePair, error) {
+		return repository.ReadChunk(ctx, chunk)
+	})
+}
+
+// ChunkReader returns the authenticated pairs of a chunk.
+type ChunkReader func(*statev1.ChunkReference) ([]*statev1.KeyValuePair, error)
+
+// NewKeySpace returns the key space of group, whose chunks readPairs supplies.
+func NewKeySpace(group *statev1.GroupBackup, readPairs ChunkReader) *KeySpace {
 	// NewLRU fails only for a size below 1.
 	cache, _ := simplelru.NewLRU[int, []*statev1.KeyValuePair](cachedChunkCount, nil)
-	return &KeySpace{ctx, repository, group.Chunks, cache, map[string]*statev1.KeyValuePair{}}
+	return &KeySpace{readPairs, group.Chunks, cache, map[string]*statev1.KeyValuePair{}}
 }
 
 // Set stores value under key.
@@ -101,7 +110,7 @@ func (space *KeySpace) readChunk(index int) []*statev1.KeyValuePair {
 	pairs, found := space.cache.Get(index)
 	if !found {
 		var err error
-		if pairs, err = space.repository.ReadChunk(space.ctx, space.chunks[index]); err != nil {
+		if pairs, err = space.readPairs(space.chunks[index]); err != nil {
 			storage.Fail("%w", err)
 		}
 		space.cache.Add(index, pairs)

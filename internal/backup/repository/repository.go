@@ -137,11 +137,7 @@ func (repository Repository) readObject(ctx context.Context, name string) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	content, err := repository.Key.decryptObject(object)
-	if err != nil {
-		return nil, fmt.Errorf("object %s %w: %w", name, ErrCorrupt, err)
-	}
-	return content, nil
+	return repository.Key.DecryptObject(name, object)
 }
 
 // writeObject returns the stored size in bytes.

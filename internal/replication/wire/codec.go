@@ -107,7 +107,8 @@ func (decoder *Decoder) ReadBytes() []byte {
 	return value
 }
 
-func readList[Element any](decoder *Decoder, readElement func() Element) []Element {
+// ReadList reads a count and that many elements. It returns nil for none.
+func ReadList[Element any](decoder *Decoder, readElement func() Element) []Element {
 	var elements []Element
 	for count := decoder.ReadLength(); count > 0 && decoder.err == nil; count-- {
 		elements = append(elements, readElement())

@@ -65,8 +65,8 @@ func (decoder *Decoder) ReadMembership() Membership {
 	return Membership{
 		Index:        decoder.ReadInteger(),
 		RemovedVoter: decoder.ReadInteger(),
-		Voters:       readList(decoder, decoder.ReadInteger),
-		Learners:     readList(decoder, decoder.ReadInteger),
+		Voters:       ReadList(decoder, decoder.ReadInteger),
+		Learners:     ReadList(decoder, decoder.ReadInteger),
 	}
 }
 
@@ -117,9 +117,9 @@ func DecodePayload(data []byte) (Payload, error) {
 		return Payload{}, nil
 	}
 	decoder := NewDecoder(data)
-	payload := Payload{RequestsHash: decoder.readBool(), Commands: readList(decoder, decoder.ReadBytes)}
+	payload := Payload{RequestsHash: decoder.readBool(), Commands: ReadList(decoder, decoder.ReadBytes)}
 	if payload.RequestsHash {
-		payload.HashStartKeys = readList(decoder, decoder.ReadBytes)
+		payload.HashStartKeys = ReadList(decoder, decoder.ReadBytes)
 	}
 	return payload, decoder.Finish()
 }
@@ -154,7 +154,7 @@ func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
 }
 
 func (decoder *Decoder) readEntries(previousIndex uint64) []*raftpb.Entry {
-	return readList(decoder, func() *raftpb.Entry {
+	return ReadList(decoder, func() *raftpb.Entry {
 		previousIndex++
 		return decoder.ReadEntry(previousIndex)
 	})

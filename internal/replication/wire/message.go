@@ -285,7 +285,7 @@ func (decoder *Decoder) readTransferChunk() *TransferChunk {
 		Last:               decoder.ReadPosition(),
 		Previous:           decoder.ReadPosition(),
 		SnapshotMembership: decoder.ReadMembership(),
-		Pairs:              readList(decoder, func() Pair { return Pair{Key: decoder.ReadBytes(), Value: decoder.ReadBytes()} }),
+		Pairs:              ReadList(decoder, func() Pair { return Pair{Key: decoder.ReadBytes(), Value: decoder.ReadBytes()} }),
 	}
 	chunk.Entries = decoder.readEntries(chunk.Previous.Index)
 	chunk.IsFinal = decoder.readBool()

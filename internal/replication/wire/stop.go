@@ -40,6 +40,6 @@ func (decoder *Decoder) readStopNotice() *StopNotice {
 		Term:            decoder.ReadInteger(),
 		Last:            decoder.ReadPosition(),
 		MembershipIndex: decoder.ReadInteger(),
-		Witnesses:       readList(decoder, decoder.ReadInteger),
+		Witnesses:       ReadList(decoder, decoder.ReadInteger),
 	}
 }

@@ -1,0 +1,201 @@
+// Package archive stores a ledger's committed logs and snapshots in one or more locations, and reads them back.
+//
+// An epoch is the life of a ledger between two restores. A location has these objects, in format version 1. EPOCH is the
+// ID of the restore that began the epoch, or 0 for the first.
+//
+//	control/record.VERSION.NONCE.EPOCH      ArchiveRecord: the ledger's ID and its list of locations
+//	control/marker.LOCATION_ID.EPOCH        the epoch's nodes may write here
+//	control/fence.EPOCH                     a restore has ended the epoch
+//	log-EPOCH/TIME.NODE-NONCE.SEQUENCE      a [Segment]
+//	snapshots-EPOCH/GROUP.INDEX-NONCE       ArchiveSnapshot
+//	chunks-GROUP-EPOCH/INDEX-NONCE.DIGEST   a chunk of package repository, uploaded by that snapshot
+//	models-EPOCH/STUDY_HASH.VERSION         ArchivedModel
+//
+// The content of every object but a chunk is a version byte and a message, sealed with [repository.Key.SealObject].
+// An object has the same name and bytes in every location, so a location catches up by copying.
+//
+// A write counts at a location only if [Location.CheckWritable] succeeds after it, and a restore writes its fence
+// before it lists anything. So the restore reads every write that has counted or will count.
+//
+// Package archiver in internal/ledger runs this package on a node. [Gate] and [SegmentWriter] make its decisions, and
+// have no clock, goroutine or I/O.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+	"regexp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+const (
+	formatVersion = 1
+	// firstEpochName stands for the empty epoch in names.
+	firstEpochName = "0"
+	// parallelObjectCount bounds the objects that one operation reads or copies at a time.
+	parallelObjectCount = 32
+)
+
+// Location is a directory or an S3 prefix.
+type Location struct {
+	Name  string
+	Store objectstore.Store
+}
+
+// OpenLocations opens each of names with [objectstore.Open], which performs no I/O.
+func OpenLocations(names ...string) (locations []Location, err error) {
+	for _, name := range names {
+		store, err := objectstore.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		locations = append(locations, Location{name, store})
+	}
+	return locations, nil
+}
+
+func (location Location) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("archive location %s: %w", location.Name, err)
+}
+
+// Archive is one epoch in a set of locations. It is safe for concurrent use.
+type Archive struct {
+	Key *repository.Key
+	// Epoch is the ID of the restore that began the epoch, or empty for the first.
+	Epoch     string
+	Locations []Location
+}
+
+// SelectLocation returns the part of archive that is in location.
+func (archive Archive) SelectLocation(location Location) Archive {
+	archive.Locations = []Location{location}
+	return archive
+}
+
+func formatEpoch(epoch string) string { return cmp.Or(epoch, firstEpochName) }
+
+func parseEpoch(name string) string {
+	if name == firstEpochName {
+		return ""
+	}
+	return name
+}
+
+func newNonce() string { return fmt.Sprintf("%016x", rand.Uint64()) }
+
+// collection is a set of objects whose base names match pattern.
+type collection struct {
+	name    string
+	pattern *regexp.Regexp
+}
+
+func (archive Archive) getCollection(kind string, pattern *regexp.Regexp) collection {
+	return collection{kind + "-" + formatEpoch(archive.Epoch), pattern}
+}
+
+func (collection collection) formatName(baseName string) string {
+	return path.Join(collection.name, baseName)
+}
+
+func (location Location) listNames(ctx context.Context, collection collection) ([]string, error) {
+	names, err := location.Store.ListObjects(ctx, collection.name, collection.pattern)
+	return names, location.wrapError(err)
+}
+
+// listNames returns the sorted base names that any location has. It fails if one location does.
+func (archive Archive) listNames(ctx context.Context, collection collection) ([]string, error) {
+	namesByLocation := make([][]string, len(archive.Locations))
+	var listings errgroup.Group
+	for index, location := range archive.Locations {
+		listings.Go(func() (err error) {
+			namesByLocation[index], err = location.listNames(ctx, collection)
+			return err
+		})
+	}
+	err := listings.Wait()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(namesByLocation...)))), err
+}
+
+// readAnyCopy returns the first result of read that is no error. Its error matches [fs.ErrNotExist] only if every
+// location's does.
+func readAnyCopy[Value any](archive Archive, read func(Location) (Value, error)) (value Value, err error) {
+	var absences, failures []error
+	for _, location := range archive.Locations {
+		if value, err = read(location); err == nil {
+			return value, nil
+		} else if errors.Is(err, fs.ErrNotExist) {
+			absences = append(absences, location.wrapError(err))
+		} else {
+			failures = append(failures, location.wrapError(err))
+		}
+	}
+	return value, cmp.Or(errors.Join(failures...), errors.Join(absences...), fs.ErrNotExist)
+}
+
+// readContent returns what follows the version byte in any intact copy of an object.
+func (archive Archive) readContent(ctx context.Context, name string) ([]byte, error) {
+	content, err := readAnyCopy(archive, func(location Location) ([]byte, error) {
+		object, err := location.Store.GetObject(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		return archive.Key.OpenObject(name, object)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(content) == 0 || content[0] != formatVersion {
+		return nil, fmt.Errorf("object %s has format version %v, and this release reads %d", name, content[:min(1, len(content))], formatVersion)
+	}
+	return content[1:], nil
+}
+
+func (archive Archive) readMessage(ctx context.Context, name string, message proto.Message) error {
+	content, err := archive.readContent(ctx, name)
+	if err == nil && proto.Unmarshal(content, message) != nil {
+		return fmt.Errorf("object %s %w: its message is malformed", name, repository.ErrCorrupt)
+	}
+	return err
+}
+
+func (archive Archive) sealMessage(name string, message proto.Message) ([]byte, error) {
+	return archive.Key.SealObject(name, append([]byte{formatVersion}, statestore.Marshal(message)...))
+}
+
+// writeMessage writes an object to every location, and fails if one location does.
+func (archive Archive) writeMessage(ctx context.Context, name string, message proto.Message) error {
+	object, err := archive.sealMessage(name, message)
+	if err != nil {
+		return err
+	}
+	return errors.Join(runOnEach(archive.Locations, func(location Location) error { return location.Store.PutObject(ctx, name, object) })...)
+}
+
+// runOnEach calls run for all locations in parallel, and returns each one's error.
+func runOnEach(locations []Location, run func(Location) error) []error {
+	errs := make([]error, len(locations))
+	var running errgroup.Group
+	for index, location := range locations {
+		running.Go(func() error {
+			errs[index] = location.wrapError(run(location))
+			return nil
+		})
+	}
+	_ = running.Wait()
+	return errs
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -61,7 +62,7 @@ type bucketStore struct {
 	bucket, prefix string
 }
 
-// openBucket has no default endpoint or source of credentials, so it contacts only the server that the operator names.
+// openBucket has no default endpoint or source of credentials, so it contacts only the service that the operator names.
 func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, error) {
 	for _, name := range []string{"AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"} {
 		if os.Getenv(name) == "" {
@@ -84,12 +85,22 @@ func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, erro
 		}
 		return timedConnection{connection, stallTimeout}, nil
 	}
+	return newBucketStore(endpoint, bucketAndPrefix, transport)
+}
+
+func newBucketStore(endpoint *url.URL, bucketAndPrefix string, transport http.RoundTripper) (Store, error) {
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Transport: transport, MaxRetries: maxRequestCount,
 		Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"),
 	})
+	if err != nil {
+		return nil, err
+	}
+	// The library replaces a host of Amazon's with that of the bucket's region, and by default with the dual-stack one,
+	// which a firewall that allows the named host refuses.
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
-	return bucketStore{client, bucket, prefix}, err
+	return bucketStore{client, bucket, prefix}, nil
 }
 
 func (store bucketStore) PutObject(ctx context.Context, name string, data []byte) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"regexp"
 	"slices"
 	"sync/atomic"
@@ -41,5 +42,30 @@ func TestIncompleteResponsesAreRetried(t *testing.T) {
 	}
 	if names, err := store.ListObjects(t.Context(), "chunks", regexp.MustCompile(`^[0-9]+$`)); err != nil || !slices.Equal(names, []string{"1"}) {
 		t.Errorf("the listing is %v with error %v, expected [1]", names, err)
+	}
+}
+
+// recordingTransport answers every request itself, and opens no connection.
+type recordingTransport struct{ hosts []string }
+
+func (transport *recordingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	transport.hosts = append(transport.hosts, request.URL.Host)
+	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+}
+
+func TestRequestsGoToTheNamedHost(t *testing.T) {
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_REGION": "eu-central-1"} {
+		t.Setenv(name, value)
+	}
+	for host, expected := range map[string]string{
+		"s3.eu-central-1.amazonaws.com":           "backups.s3.eu-central-1.amazonaws.com",
+		"s3.dualstack.eu-central-1.amazonaws.com": "backups.s3.dualstack.eu-central-1.amazonaws.com",
+		"storage.example:9000":                    "storage.example:9000",
+	} {
+		transport := &recordingTransport{}
+		store := testutil.Must(newBucketStore(&url.URL{Scheme: "https", Host: host}, "backups", transport))
+		if err := store.DeleteObject(t.Context(), "chunks/1"); err != nil || !slices.Equal(transport.hosts, []string{expected}) {
+			t.Errorf("endpoint %s: requests went to %v with error %v, expected %s", host, transport.hosts, err, expected)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -35,9 +36,9 @@ func (app *application) newPatientsCommand() *cobra.Command {
 }
 
 type importOptions struct {
-	policy, hospital, column string
-	ignoredColumns           []string
-	isDryRun                 bool
+	policy, hospital, column, spendID     string
+	ignoredColumns, literalIgnoredColumns []string
+	isDryRun                              bool
 }
 
 type importResult struct {
@@ -63,14 +64,19 @@ func (app *application) newPatientsImportCommand() *cobra.Command {
 		Long: `Enroll the patients of a CSV or TSV file that has a "token" column. FILE may be - for standard input.
 
 An optional "prior_spend" column gives what each patient has already spent, as a Rényi value at the
-policy's order. The whole file is checked before anyone is enrolled, and the command is safe to repeat.
+policy's order. Every other column that holds data must be named in --ignore-columns. The whole file is
+checked before anyone is enrolled, and the command is safe to repeat.
 
-Prior spend also counts for a patient who is already enrolled. The values of different hospitals are
-added, even if they are equal. A patient keeps the policy of the first enrollment. A row that states
-another policy or prior spend than the ledger has, or prior spend for an overspent patient, is a conflict:
-it is imported, and the command lists its line and exits with code 1.`,
+Each prior spend has an ID: --spend-id, or else your hospital and the token. The highest value of an ID
+stands, and a person's prior spend is the sum over IDs. So repeat a file with the same --spend-id, or none,
+as before.
+
+A patient keeps the policy of the first enrollment. A row that states another policy or prior spend than
+the ledger has, or prior spend for an overspent patient, is a conflict: it is imported, and the command
+lists its line and exits with code 1.`,
 		Example: `  pomona patients import patients.csv --policy standard
-  pomona patients import export.tsv --policy standard --hospital hospital-2 --column "Patient Token"`,
+  pomona patients import export.tsv --policy standard --column "Patient Token" --ignore-columns age,site
+  pomona patients import trial.csv --policy standard --hospital hospital-2 --spend-id heart-trial-2024`,
 		Args: requireArguments("FILE"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
 			return app.importPatients(ctx, session, arguments[0], options)
@@ -80,8 +86,10 @@ it is imported, and the command lists its line and exits with code 1.`,
 	flags.StringVar(&options.policy, "policy", "", "`NAME` of the policy of the patients who are new to the ledger")
 	flags.StringVar(&options.hospital, "hospital", "", "for the operator: `NAME` of the hospital that may then use these patients")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the file, and enroll nobody")
-	flags.StringArrayVar(&options.ignoredColumns, "ignore-column", nil,
-		"`NAME` of a column that is not the privacy spend, record ID or linkage rule that its name suggests; repeatable")
+	flags.StringVar(&options.spendID, "spend-id", "",
+		"`ID` of the file's prior spend, such as a joint study; hospitals that use the same ID have it counted once")
+	flags.StringSliceVar(&options.ignoredColumns, "ignore-columns", nil, "`NAMES` of the columns that hold data but state no privacy spend")
+	flags.StringArrayVar(&options.literalIgnoredColumns, "ignore-column", nil, "one `NAME` for --ignore-columns, which may contain a comma; repeatable")
 	addColumnFlag(command, &options.column)
 	requireFlags(command, "policy")
 	return command
@@ -91,6 +99,9 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	if _, found := session.manifest.FindHospital(options.hospital); options.hospital != "" && !found {
 		return newUsageError("--hospital is %q, expected the name of a hospital in the manifest", options.hospital)
 	}
+	if err := patient.CheckSpendID(options.spendID); options.spendID != "" && err != nil {
+		return newUsageError("--spend-id: %v", err)
+	}
 	policy, err := session.findPolicy(ctx, options.policy)
 	if err != nil {
 		return err
@@ -98,13 +109,16 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	progress := &progressPrinter{writer: app.stderr, lastTime: time.Now()}
 	fileOptions := tokenfile.Options{
 		Encoding: session.manifest.TokenEncoding, TokenColumn: options.column,
-		CapacityUnits: &policy.CapacityUnits, IgnoredColumns: options.ignoredColumns,
+		CapacityUnits: &policy.CapacityUnits, IgnoredColumns: slices.Concat(options.ignoredColumns, options.literalIgnoredColumns),
 	}
 	input, err := openTokenInput(ctx, path, fileOptions, func(rowCount int) { progress.printIfDue("Checked %d rows.", rowCount) })
 	if err != nil {
 		return fmt.Errorf("no patient was enrolled: %w", err)
 	}
 	defer input.closeFile()
+	if options.spendID != "" && !input.hasPriorSpend {
+		return newUsageError("--spend-id is set, but %s has no column %s", input.name, tokenfile.PriorSpendColumn)
+	}
 	if options.isDryRun {
 		return app.printResult(map[string]int{"row_count": input.rowCount}, func(writer io.Writer) {
 			fmt.Fprintf(writer, "The file is valid, and has %s.\n", formatCount(input.rowCount, "row"))
@@ -140,9 +154,8 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 		"the whole file is imported, and the patient keeps the policy",
 		input.name, formatCount(result.ConflictCount, "row"), strings.Join(lines, ", "))
 	if result.HasPriorSpend {
-		err = fmt.Errorf("%w\nThe hospital's highest prior spend counts as its total for the person. It is not added to its value for a merged "+
-			"token of that person, and may replace a value of cluster version 1: if those are separate spends, import their sum. "+
-			"State a merged person's total only for the kept token", err)
+		err = fmt.Errorf("%w\nThe highest value of each ID stands, and different IDs are added. If a value was wrong or now counts twice, "+
+			"the operator sees it with 'pomona patients prior-spend show TOKEN' and corrects it with 'pomona patients prior-spend correct'", err)
 	}
 	if result.UnboundedCount > 0 {
 		return fmt.Errorf("%w\nIn %s the prior spend is at a lower Rényi order than the patient's policy has: "+
@@ -161,7 +174,9 @@ func (session *session) enrollRows(
 	result := &importResult{ConflictLines: []int{}}
 	patients := patient.NewSet()
 	err := input.processBatches(ctx, importBatchLength, func(ctx context.Context, rows []tokenfile.Row) error {
-		enrollment := client.Enrollment{Policy: options.policy, Hospital: options.hospital, Tokens: convertAll(rows, getRowToken)}
+		enrollment := client.Enrollment{
+			Policy: options.policy, Hospital: options.hospital, SpendID: options.spendID, Tokens: convertAll(rows, getRowToken),
+		}
 		enrollment.ReportProgress = func(doneCount int) {
 			doneCount += result.RowCount
 			progress.printIfDue("Imported %d of %d rows (%d%%).", doneCount, input.rowCount, 100*doneCount/input.rowCount)

@@ -30,11 +30,12 @@ func addColumnFlag(command *cobra.Command, column *string) {
 
 // tokenInput is a token file that has passed validation as a whole.
 type tokenInput struct {
-	name     string
-	file     *os.File
-	reader   io.ReadSeeker
-	options  tokenfile.Options
-	rowCount int
+	name          string
+	file          *os.File
+	reader        io.ReadSeeker
+	options       tokenfile.Options
+	rowCount      int
+	hasPriorSpend bool
 }
 
 // openTokenInput opens and validates the file at path, or standard input for "-". It passes the number
@@ -50,11 +51,12 @@ func openTokenInput(
 		input.name = path
 	}
 	if input.reader, err = makeRewindable(ctx, input.file); err == nil {
-		input.rowCount, err = tokenfile.Validate(input.reader, options, func(rowCount int) error {
-			if rowCount%resolveBatchLength != 0 {
+		err = tokenfile.Validate(input.reader, options, func(row tokenfile.Row) error {
+			input.hasPriorSpend = row.HasPriorSpend
+			if input.rowCount++; input.rowCount%resolveBatchLength != 0 {
 				return nil
 			}
-			reportProgress(rowCount)
+			reportProgress(input.rowCount)
 			return ctx.Err()
 		})
 	}

@@ -1,7 +1,6 @@
 package tokenfile
 
 import (
-	"encoding/csv"
 	"fmt"
 	"regexp"
 	"slices"
@@ -133,10 +132,7 @@ func (header *header) containsDelimiter(field string) bool {
 
 // isCompleteAndValid reports whether row has a cell for each column, and is valid RFC 4180.
 func (header *header) isCompleteAndValid(row rawRow) bool {
-	reader := csv.NewReader(strings.NewReader(strings.Join(row.lines, "\n")))
-	reader.Comma = rune(header.delimiter)
-	_, err := reader.Read()
-	return err == nil && len(row.fields) >= len(header.names)
+	return len(row.fields) >= len(header.names) && isValidRow(row, header.delimiter)
 }
 
 // checkJoinedRows refuses two rows that lack the line end between them. They have only blank surplus cells if the second
@@ -217,6 +213,6 @@ func (header *header) mayHideDecimalComma(row rawRow) bool {
 }
 
 func (header *header) newSurplusError(row rawRow) error {
-	return fmt.Errorf("row has %d columns, expected %d: quote each value that contains %q, and remove surplus delimiters",
+	return fmt.Errorf("row has %d columns, expected %d: quote each value that contains %q, remove surplus delimiters, and name every column",
 		len(row.fields), len(header.names), header.delimiter)
 }

@@ -1,54 +1,114 @@
 package tokenfile
 
 import (
+	"cmp"
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/pomona-consortium/pomona/internal/identity"
 )
 
-// This file recognizes the columns that an enrollment does not read, and cannot safely ignore either.
+// In an enrollment, every column that holds data is the token, the prior spend, or one that the user has named as
+// ignored. No other name is interpreted: any column may be a prior spend, and dropping one grants spent allowance again.
 
+// Names of the columns that are read.
 const (
-	ignoreColumnRemedy = "or pass its name to --ignore-column"
-	spendWords         = `(spen[dt]|spends|spending|budget|allowance)`
-	timeUnits          = `(time|seconds|minutes|hours|days|nights|weeks|months|years)`
+	DefaultTokenColumn = "token"
+	PriorSpendColumn   = "prior_spend"
 )
 
 var (
-	wordPattern = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+`)
-	// The word patterns match whole words, so that "sepsis", "suspended" and "priority" do not match.
-	privacyWordPattern = regexp.MustCompile(` (eps|ε|rdp|rho|ρ|dp) |^ (prior|previous|used|consumed) $`)
-	spendWordPattern   = regexp.MustCompile(` ` + spendWords + ` `)
-	// spendNamePattern matches a normalized name, which has no word boundaries.
-	spendNamePattern = regexp.MustCompile(`epsilon|r[eé]nyi|zcdp|privacy(loss|cost|budget|spen|us|consum)|` +
-		`^(prior|prev|previous|previously|past|already|total)(spen|eps|rdp|rho|budget)|^(prior|previous)(cost|loss)|` +
-		`^(eps|rdp|rho|budget|allowance)(spen|used|consum)`)
-	// otherUnitPattern exempts money, and a unit of time next to the spend word, as in "days_spent".
-	otherUnitPattern = regexp.MustCompile(` (usd|eur|gbp|` + timeUnits + ` ` + spendWords + `|` + spendWords + ` ` + timeUnits + `) `)
-	// periodPattern matches a word of time that is no unit, as in "all_time_spend" and "12_months_spend".
-	periodPattern       = regexp.MustCompile(` (all|life|over|last|past|prior|previous|earlier|\d+) ` + timeUnits + ` `)
-	wordOrNumberPattern = regexp.MustCompile(wordPattern.String() + `|\d+`)
-
-	recordNamePattern = regexp.MustCompile(`^(id|pid|mrn)$|^(source|local|hospital)?` +
-		`(record|rec|medicalrecord|patient|pat|person|subject|member|participant|individual)` +
-		`(id|identifier|key|number|num|no|nr|mrn|uuid)?$`)
-	ruleNamePattern = regexp.MustCompile(`^(token|match|matching|linkage)?rule(id|name|number)?$|^token(type|name|kind)$`)
+	// blankNamePattern also matches invisible characters, and the quotes that encode an empty cell.
+	blankNamePattern = regexp.MustCompile(`^[\pC\pZ='"]*$`)
+	// labelWordPattern matches text that needs no escaping in a list of names or between a shell's single quotes.
+	labelWordPattern = regexp.MustCompile(`_*[\pL\p{Nd}\p{Sc}%][\pL\pM\p{Nd}\p{Sc}%_.-]*`)
 )
 
-// isSpendName reports whether a column's name, as the file spells it, suggests privacy spend.
-func isSpendName(name string) bool {
-	joinMatches := func(pattern *regexp.Regexp) string {
-		return " " + strings.ToLower(strings.Join(pattern.FindAllString(name, -1), " ")) + " "
+// newHeader assigns each of fields its role. The result's firstLine is line.
+func newHeader(fields []string, delimiter byte, line int, options Options) (*header, error) {
+	found := &header{delimiter: delimiter, firstLine: line, fieldCount: len(fields), names: fields, tokenIndex: -1, priorSpendIndex: -1}
+	for blankNamePattern.MatchString(found.names[len(found.names)-1]) {
+		found.names = found.names[:len(found.names)-1]
 	}
-	words, withoutPeriods := joinMatches(wordPattern), periodPattern.ReplaceAllString(joinMatches(wordOrNumberPattern), " period ")
-	return privacyWordPattern.MatchString(words) || spendNamePattern.MatchString(normalizeName(name)) ||
-		spendWordPattern.MatchString(words) && !otherUnitPattern.MatchString(withoutPeriods)
+	tokenName, ignoredNames := normalizeName(options.TokenColumn), normalizeNames(options.IgnoredColumns)
+	for index, name := range normalizeNames(found.names) {
+		isSpelledAs := func(ignored string) bool {
+			return strings.EqualFold(strings.TrimSpace(ignored), strings.TrimSpace(fields[index]))
+		}
+		switch {
+		case name == tokenName && found.tokenIndex >= 0:
+			return nil, fmt.Errorf("line %d: columns %d and %d are both the token column", line, found.tokenIndex+1, index+1)
+		case name == tokenName:
+			found.tokenIndex = index
+		case options.CapacityUnits == nil || slices.ContainsFunc(options.IgnoredColumns, isSpelledAs):
+		case name != normalizeName(PriorSpendColumn):
+			if !slices.Contains(ignoredNames, normalizeName(found.formatLabel(index))) {
+				found.undeclaredIndexes = append(found.undeclaredIndexes, index)
+			}
+		case slices.Contains(ignoredNames, name):
+			return nil, fmt.Errorf("line %d: column %d (%.24q) is read as %s: to ignore it, pass its exact name to --ignore-columns",
+				line, index+1, fields[index], PriorSpendColumn)
+		case found.priorSpendIndex >= 0:
+			return nil, fmt.Errorf("line %d: columns %d and %d are both named %s", line, found.priorSpendIndex+1, index+1, PriorSpendColumn)
+		default:
+			found.priorSpendIndex = index
+		}
+	}
+	return found, nil
 }
 
-// isMissingValue reports whether a cell is empty, or holds what an export writes for a missing value.
-func isMissingValue(text string) bool {
-	switch strings.ToLower(text) {
-	case "", "-", "na", "n/a", "nan", "null", "none", "unknown", `\n`:
-		return true
+// formatLabel returns the name by which --ignore-columns selects a column. That is its position if the header's cell has
+// no word, or has a token, which must stay out of errors.
+func (header *header) formatLabel(index int) string {
+	name := header.names[index]
+	if containsToken(name, identity.TokenEncodingBase64) {
+		name = ""
 	}
-	return false
+	return cmp.Or(strings.Join(labelWordPattern.FindAllString(decodeName(name), -1), " "), fmt.Sprintf("column-%d", index+1))
+}
+
+// newUndeclaredError describes the columns at indexes, which hold data.
+func (header *header) newUndeclaredError(indexes []int) error {
+	var labels []string
+	for _, index := range indexes {
+		labels = append(labels, header.formatLabel(index))
+	}
+	return fmt.Errorf("line %d: the file has data in columns other than the token and %s: %s\n"+
+		"If one states privacy spend, name it %s, with Rényi values ('pomona privacy cost') and not epsilons.\n"+
+		"If none does, and the file has one token for each person, add: --ignore-columns '%s'",
+		header.firstLine, PriorSpendColumn, strings.Join(labels, ", "), PriorSpendColumn, strings.Join(labels, ","))
+}
+
+// decodeName returns name in UTF-8 and NFC. Spreadsheets on Windows save Windows-1252.
+func decodeName(name string) string {
+	if !utf8.ValidString(name) {
+		name, _ = charmap.Windows1252.NewDecoder().String(name)
+	}
+	return norm.NFC.String(name)
+}
+
+// normalizeName keeps only letters in lower case, digits and units. So "Prior Spend" equals "prior_spend", and
+// "Prior Spend ($)" does not.
+func normalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.In(character, unicode.Letter, unicode.Digit, unicode.Sc) || character == '%' {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, decodeName(name))
+}
+
+func normalizeNames(fields []string) []string {
+	names := make([]string, len(fields))
+	for index, field := range fields {
+		names[index] = normalizeName(field)
+	}
+	return names
 }

@@ -1,88 +1,135 @@
 package tokenfile
 
 import (
+	"encoding/csv"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 )
 
-// checkRefusal also checks that the file is accepted once column is ignored, and outside an enrollment.
-func checkRefusal(t *testing.T, text, column, expectedText string) {
+var suggestedFlagPattern = regexp.MustCompile(`add: --ignore-columns '([^'"\n]+)'$`)
+
+func getOptionsIgnoring(names ...string) Options {
+	options := hexOptions
+	options.IgnoredColumns = names
+	return options
+}
+
+// getSuggestedFlag returns the value of --ignore-columns that err names, or "".
+func getSuggestedFlag(err error) string {
+	if err == nil || !suggestedFlagPattern.MatchString(err.Error()) {
+		return ""
+	}
+	return suggestedFlagPattern.FindStringSubmatch(err.Error())[1]
+}
+
+// checkRefusal also checks that the file is accepted with the suggested flag, and outside an enrollment.
+func checkRefusal(t *testing.T, text, expectedFlag string) {
 	t.Helper()
 	text = expandTokens(text)
-	_, err := readRows(text, hexOptions)
-	if err == nil || !strings.Contains(err.Error(), expectedText) || strings.Contains(err.Error(), "secret") {
-		t.Errorf("column %q: error %v, expected %q and no record ID", column, err, expectedText)
+	if _, err := readRows(text, getOptionsIgnoring()); getSuggestedFlag(err) != expectedFlag {
+		t.Errorf("file %q: error %v, expected the flag's value %q", text, err, expectedFlag)
 	}
-	ignoring := hexOptions
-	ignoring.IgnoredColumns = []string{strings.ToUpper(column)}
-	for _, options := range []Options{ignoring, {}} {
+	for _, options := range []Options{getOptionsIgnoring(strings.Split(strings.ToUpper(expectedFlag), ",")...), {}} {
 		if _, err := readRows(text, options); err != nil {
-			t.Errorf("column %q with options %+v: %v", column, options, err)
+			t.Errorf("file %q with options %+v: %v", text, options, err)
 		}
 	}
 }
 
-func TestEnrollmentRefusesUnreadSpendColumns(t *testing.T) {
-	for _, name := range []string{
-		"epsilon_spent", "Epsilon Spent", "EPSILONSPENT", "epsSpent", "spent_eps", "ε", "epsilon", "budget_used",
-		"privacy_loss", "PrivacyCost", "rdp", "rho_spent", "Rényi spend", "already_spent", "prior", "prior_spent",
-		"prior_spend_units", "remaining_budget", "spend_to_date", "DP cost", "used allowance",
-		"prior_spend_all_time", "Epsilon spent (last 5 years)", "LifeTimeEpsilon", "eps_30_days", "spent_all_time",
-		"spent_in_prior_years", "spent_previous_years", "spend_12_months", "spend_at_export_time", "all_time_spend", "12_months_spend",
+func TestEnrollmentRefusesDataInUndeclaredColumns(t *testing.T) {
+	for text, expectedFlag := range map[string]string{
+		"token,prior_spnd\n$A,1.5\n":                           "prior_spnd",
+		"token;Vorverbrauch\n$A;\n$B;1,5\n":                    "Vorverbrauch",
+		"token,prior_spend,epsilon_spent\n$A,0.5,0\n":          "epsilon_spent",
+		"token,a,empty,b\n$A,,,1\n$B,NULL, ,\n":                "a,b",
+		"RuleId,Token,RecordId\nT1,$A,7\nT2,$B,7\n":            "RuleId,RecordId",
+		"token,Prior Spend ($)\n$A,1.5\n":                      "Prior Spend $",
+		"token,\"Name, \"\"Ann's\"\"\",--x\n$A,1,1\n":          "Name Ann s,x",
+		"token;Geb\xfchr\n$A;1\n":                              "Gebühr",
+		"token;Gebu\u0308hr\n$A;1\n":                           "Gebühr",
+		",#,token\n0,1,$A\n":                                   "column-1,column-2",
+		"token,$B\n$A,1\n":                                     "column-2",
+		"Patient,Privacy\nToken,loss\n$A,1\n":                  "loss",
+		"Prior spend,,\n2024,2025,token\n0,exhausted,$A\n":     "2024,2025",
+		"token,prior_spend,Prior Spend (%)\n$A,0.5,25\n$B,,\n": "Prior Spend %",
 	} {
-		checkRefusal(t, "token,"+name+"\n$A,1\n", name, "would be ignored")
-		checkRefusal(t, "token,prior_spend,"+name+"\n$A,0.5,1\n$B,,1\n", name, "line 3: prior_spend is empty or 0")
+		checkRefusal(t, text, expectedFlag)
+	}
+}
+
+func TestSpendInOtherWordsBelowATitleIsRefused(t *testing.T) {
+	checkRefusal(t, "Prior spend\ntoken,status\n$A,half\n", "status")
+}
+
+func TestLastColumnMayBeNamedByAnySymbol(t *testing.T) {
+	checkRefusal(t, "token,№\n$A,1\n", "column-2")
+}
+
+func TestIgnoredNameSelectsOnlyItsOwnColumn(t *testing.T) {
+	for _, testCase := range []struct{ text, ignoredName, expectedFlag string }{
+		{"#,,token\n1,0.5,$A\n", "#", "column-2"},
+		{"spend,token\n0.5,$A\n", "column-1", "spend"},
+		{"token,age,spend\n$A,54,0.5\n", "AGE", "spend"},
+	} {
+		if _, err := readRows(expandTokens(testCase.text), getOptionsIgnoring(testCase.ignoredName)); getSuggestedFlag(err) != testCase.expectedFlag {
+			t.Errorf("%+v: error is %v", testCase, err)
+		}
 	}
 }
 
 func TestEnrollmentIgnoresPriorSpendColumnByExactName(t *testing.T) {
-	checkRefusal(t, "token,Prior Spend ($)\n$A,1.5\n", "Prior Spend ($)", "has a unit")
-	options := hexOptions
-	options.IgnoredColumns = []string{"Prior Spend ($)"}
-	for text, expectedUnits := range map[string]uint64{
-		"token,Prior Spend ($)\n$A,1.5\n": 0, "token,Prior Spend ($),prior_spend\n$A,1.5,0.5\n": 5e14,
+	for _, testCase := range []struct {
+		text, ignoredName string
+		expectedUnits     uint64
+	}{
+		{"token,Prior Spend ($)\n$A,1.5\n", "Prior Spend ($)", 0},
+		{"token,Prior Spend ($),prior_spend\n$A,1.5,0.5\n", "Prior Spend ($)", 5e14},
+		{"token,prior_spend\n$A,1.5\n", "PRIOR_SPEND", 0},
 	} {
-		if rows, err := readRows(expandTokens(text), options); err != nil || rows[0].PriorSpendUnits != expectedUnits {
-			t.Errorf("file %q: rows %v, error %v; expected %d units", text, rows, err, expectedUnits)
+		rows, err := readRows(expandTokens(testCase.text), getOptionsIgnoring(testCase.ignoredName))
+		if err != nil || rows[0].PriorSpendUnits != testCase.expectedUnits {
+			t.Errorf("%+v: rows %v, error %v", testCase, rows, err)
 		}
 	}
-	if _, err := readRows(expandTokens("token,prior_spend\n$A,1\n"), options); err == nil || !strings.Contains(err.Error(), "exact name") {
+	if _, err := readRows(expandTokens("token,prior_spend\n$A,1\n"), getOptionsIgnoring("Prior Spend")); err == nil ||
+		!strings.Contains(err.Error(), "exact name") {
 		t.Errorf("error %v, expected a refusal of the inexact name", err)
 	}
 }
 
-func TestEnrollmentRefusesSeveralTokensForOneRecord(t *testing.T) {
-	for _, name := range []string{"RecordId", "record_id", "Patient ID", "MRN", "person_id", "PAT_ID", "subject", "id"} {
-		checkRefusal(t, "token,"+name+"\n$A,secret\n$A,other\n$B, secret\n", name,
-			"line 4: record repeats line 2 with a different token")
-	}
-	for _, name := range []string{"RuleId", "rule", "token_type"} {
-		checkRefusal(t, name+",token\nT1,$A\nT2,$B\n", name, "another linkage rule than on line 2")
-	}
-}
-
-func TestEnrollmentAcceptsUnrelatedAndConsistentColumns(t *testing.T) {
-	for _, text := range []string{
-		"token,sepsis,steps,suspended,priority,prior_stroke,days_spent,cirrhosis,total_cost\n$A,1,1,1,1,1,1,1,1\n",
-		"token,total_time_spent,SpentHours,spend_2019_usd\n$A,1,1,1\n",
-		"token,prior_spend,epsilon_spent\n$A,0.5,1\n$B,,0.0\n",
-		"RuleId,Token,RecordId,site_id\nT1,$A,1,7\nT1,$A,1,7\nt1,$A,2,7\nT1,$B,3,7\n",
-		"token,mrn\n$A,\n$B,\n$A,NULL\n$B,NULL\n",
-		"token,mrn,id\n$A,1,2\n$B,2,1\n",
-	} {
-		if _, err := readRows(expandTokens(text), hexOptions); err != nil {
-			t.Errorf("file %q: %v", text, err)
+// Whatever the titles and names are, a file is accepted if and only if its other columns are empty or ignored.
+func TestEnrollmentDropsNoColumnSilently(t *testing.T) {
+	texts := rapid.OneOf(rapid.SampledFrom([]string{"Prior spend\n2025", "epsilon", "DP study", "", "#", "MRN"}),
+		rapid.StringMatching(`[a-zäß中 ,;|'"()$#_-]{0,12}`))
+	rapid.Check(t, func(t *rapid.T) {
+		names := rapid.SliceOfN(texts, 0, 4).Draw(t, "names")
+		cells := rapid.SliceOfN(rapid.SampledFrom([]string{"", "0", "0.5", "half"}), len(names), len(names)).Draw(t, "cells")
+		hasOtherData := !isBlankRow(cells)
+		index := rapid.IntRange(0, len(names)).Draw(t, "tokenIndex")
+		names, cells = append(slices.Insert(names, index, "Token"), "Prior Spend"), append(slices.Insert(cells, index, hexA), "0.5")
+		var text strings.Builder
+		writer := csv.NewWriter(&text)
+		writer.Comma = rapid.SampledFrom([]rune(delimiters)).Draw(t, "delimiter")
+		if err := writer.WriteAll(append(rapid.SliceOfN(rapid.SliceOfN(texts, 1, 3), 0, 3).Draw(t, "titles"), names, cells)); err != nil {
+			t.Fatal(err)
 		}
-	}
-}
-
-func TestEnrollmentLimitsRecordColumns(t *testing.T) {
-	_, err := readRows("token"+strings.Repeat(",id", maxRecordColumnCount+1)+"\n"+hexA, hexOptions)
-	if err == nil || !strings.Contains(err.Error(), "9 columns identify a record") {
-		t.Errorf("error %v, expected the limit on record columns", err)
-	}
+		rows, err := readRows(text.String(), getOptionsIgnoring())
+		flag := getSuggestedFlag(err)
+		if hasOtherData != (flag != "") {
+			t.Fatalf("file %q has error %v, expected a flag: %t", text.String(), err, hasOtherData)
+		} else if hasOtherData {
+			rows, err = readRows(text.String(), getOptionsIgnoring(strings.Split(flag, ",")...))
+		}
+		if err != nil || len(rows) != 1 || rows[0].Token != tokenA || rows[0].PriorSpendUnits != 5e14 {
+			t.Fatalf("file %q with flag %q has rows %v and error %v, expected a prior spend of 0.5", text.String(), flag, rows, err)
+		}
+	})
 }
 
 func TestParseTokenRecognizesThePlaceholderInEitherEncoding(t *testing.T) {

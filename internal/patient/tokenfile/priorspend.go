@@ -1,6 +1,8 @@
 package tokenfile
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -13,38 +15,7 @@ import (
 // maxQuotedLength keeps a token in the wrong column out of an error message.
 const maxQuotedLength = 24
 
-var (
-	groupedThousandsPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
-	unitSymbolPattern       = regexp.MustCompile(`[%\p{Sc}]`)
-)
-
-// findPriorSpendColumn returns the index of the header's column that an enrollment reads as prior spend, or -1.
-// Ignoring that column takes its exact name, because "Prior Spend ($)" and "prior_spend" are equal once normalized.
-func findPriorSpendColumn(fields []string, options Options) (int, error) {
-	foundIndex, ignoredCount, name := -1, 0, normalizeName(PriorSpendColumn)
-	for index, field := range fields {
-		isExactName := func(ignored string) bool {
-			return strings.EqualFold(strings.TrimSpace(ignored), strings.TrimSpace(field))
-		}
-		switch {
-		case options.CapacityUnits == nil || normalizeName(field) != name:
-		case slices.ContainsFunc(options.IgnoredColumns, isExactName):
-			ignoredCount++
-		case unitSymbolPattern.MatchString(field):
-			return 0, fmt.Errorf("column %d (%.24q) has a unit, but %s is a Rényi value: rename the column, %s",
-				index+1, field, PriorSpendColumn, ignoreColumnRemedy)
-		case foundIndex >= 0:
-			return 0, fmt.Errorf("columns %d and %d are both named %s", foundIndex+1, index+1, PriorSpendColumn)
-		default:
-			foundIndex = index
-		}
-	}
-	if foundIndex >= 0 && ignoredCount == 0 && slices.Contains(normalizeNames(options.IgnoredColumns), name) {
-		return 0, fmt.Errorf("column %d (%.24q) is read as %s: to ignore it, pass its exact name to --ignore-column",
-			foundIndex+1, fields[foundIndex], PriorSpendColumn)
-	}
-	return foundIndex, nil
-}
+var groupedThousandsPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 
 // parsePriorSpend converts a Rényi value to ledger units, rounded up. An empty cell is zero.
 func parsePriorSpend(text string, capacityUnits uint64) (uint64, error) {
@@ -75,26 +46,42 @@ func parsePriorSpend(text string, capacityUnits uint64) (uint64, error) {
 	return 0, fmt.Errorf("%s is %q, expected a number from 0 to the policy's capacity %v", PriorSpendColumn, text, capacity)
 }
 
-// checkOtherSpends refuses a row without prior spend in which another column states some.
-func (header *header) checkOtherSpends(fields []string) error {
-	for _, index := range header.otherSpendIndexes {
-		if hasNonzeroValue(getField(fields, index)) {
-			return fmt.Errorf("%s is empty or 0, but %s is not: state the spend as a Rényi value, or remove that column %s",
-				PriorSpendColumn, header.describeColumn(index), ignoreColumnRemedy)
-		}
-	}
-	for _, column := range header.titledSpendColumns {
-		field := getField(fields, column.index)
-		if column.hasOwnName && hasNonzeroValue(field) || nonzeroNumberPattern.MatchString(field) || containsSpendWord(field) {
-			return fmt.Errorf("%s has a value, and the text above the header suggests privacy spend: state the spend in one column whose header is %s; "+
-				"if it means something else, remove that text %s",
-				header.describeColumn(column.index), PriorSpendColumn, header.describeIgnoreRemedy(column.index))
-		}
-	}
-	return nil
+// spendIndex finds the tokens that are repeated with different prior spends, in 24 bytes a row. The first byte of a
+// token's digest selects the bucket, which keeps each reallocation and sort small.
+type spendIndex [256][]spendEntry
+
+type spendEntry struct {
+	digestPart [12]byte
+	line       uint32
+	units      uint64
 }
 
-func hasNonzeroValue(field string) bool {
-	text := unwrapCell(field)
-	return !isMissingValue(text) && strings.Trim(text, "0.,") != ""
+func (index *spendIndex) addRow(row Row) {
+	digest := row.Token.GetDigest()
+	index[digest[0]] = append(index[digest[0]], spendEntry{[12]byte(digest[4:]), uint32(row.Line), row.PriorSpendUnits})
+}
+
+// checkRepeats reports each line whose prior spend differs from that of its token's first line.
+func (index *spendIndex) checkRepeats() error {
+	type conflict struct{ line, firstLine uint32 }
+	var conflicts []conflict
+	for _, entries := range index {
+		slices.SortFunc(entries, func(a, b spendEntry) int {
+			return cmp.Or(bytes.Compare(a.digestPart[:], b.digestPart[:]), cmp.Compare(a.line, b.line))
+		})
+		var first spendEntry
+		for position, entry := range entries {
+			if position == 0 || entry.digestPart != first.digestPart {
+				first = entry
+			} else if entry.units != first.units {
+				conflicts = append(conflicts, conflict{entry.line, first.line})
+			}
+		}
+	}
+	slices.SortFunc(conflicts, func(a, b conflict) int { return cmp.Compare(a.line, b.line) })
+	var problems Problems
+	for _, found := range conflicts {
+		problems.Add(int(found.line), fmt.Errorf("token repeats line %d with a different %s", found.firstLine, PriorSpendColumn))
+	}
+	return problems.ToError()
 }

@@ -2,6 +2,7 @@ package tokenfile
 
 import (
 	"bufio"
+	"encoding/csv"
 	"errors"
 	"io"
 	"strings"
@@ -31,8 +32,13 @@ type rawRow struct {
 	hasLineEnd   bool
 }
 
-// splitLine returns the cells of one line.
-func splitLine(text string, delimiter byte) []string { return parseRow(text, delimiter).fields }
+// isValidRow reports whether row is valid RFC 4180.
+func isValidRow(row rawRow, delimiter byte) bool {
+	reader := csv.NewReader(strings.NewReader(strings.Join(row.lines, "\n")))
+	reader.Comma = rune(delimiter)
+	_, err := reader.Read()
+	return err == nil
+}
 
 // parseRow returns the first row of text.
 func parseRow(text string, delimiter byte) rawRow {

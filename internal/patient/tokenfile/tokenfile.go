@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,7 +43,7 @@ type Options struct {
 	// CapacityUnits is the largest valid prior spend. It is set for an enrollment; if it is nil, only the token
 	// column is read.
 	CapacityUnits *uint64
-	// IgnoredColumns names the columns that an enrollment neither reads nor checks, whatever their names suggest.
+	// IgnoredColumns names the other columns that may hold data in an enrollment. A name that the file lacks has no effect.
 	IgnoredColumns []string
 }
 
@@ -56,50 +57,44 @@ type Row struct {
 	PriorSpendUnits uint64
 }
 
-// Validate checks a whole file and returns its number of rows. Beyond the checks of Scan, it refuses an
-// enrollment that repeats a token with a different prior spend, or that has several tokens for one person.
-// It stops at the first error of checkProgress, which it calls once for each row.
-func Validate(input io.Reader, options Options, checkProgress func(rowCount int) error) (rowCount int, err error) {
-	var checker consistencyChecker
-	err = scanFields(input, options, func(header *header, row Row, fields []string) error {
-		if err := checker.addRow(header, row, fields); err != nil {
-			return err
+// Validate is like Scan, but also refuses an enrollment that repeats a token with a different prior spend. That takes
+// memory for each row, and is known only after the last one.
+func Validate(input io.Reader, options Options, visit func(Row) error) error {
+	var spends spendIndex
+	err := Scan(input, options, func(row Row) error {
+		if row.HasPriorSpend {
+			spends.addRow(row)
 		}
-		rowCount++
-		return checkProgress(rowCount)
+		return visit(row)
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return rowCount, checker.checkRows()
+	return spends.checkRepeats()
 }
 
-// Scan calls visit for each row in order, and stops at visit's first error. After an invalid row it
-// calls visit no more, and reads on to report the other invalid rows. A file without rows is an error.
+// Scan calls visit for each row in order, and stops at visit's first error. After an invalid row or data in an undeclared
+// column, it calls visit no more, and reads on to report the others. A file without rows is an error.
 func Scan(input io.Reader, options Options, visit func(Row) error) error {
-	return scanFields(input, options, func(_ *header, row Row, _ []string) error { return visit(row) })
-}
-
-// scanFields is like Scan. The slice of fields is valid only during the call of visit.
-func scanFields(input io.Reader, options Options, visit func(header *header, row Row, fields []string) error) error {
 	options.TokenColumn = cmp.Or(options.TokenColumn, DefaultTokenColumn)
 	if normalizeName(options.TokenColumn) == "" {
 		return fmt.Errorf("column name is %q, expected a letter or a digit", options.TokenColumn)
 	}
 	limiter := &rowLimiter{input: transform.NewReader(input, unicode.BOMOverride(transform.Nop))}
 	buffered := bufio.NewReaderSize(transform.NewReader(limiter, lineEndNormalizer{}), bufferBytes)
-	header, firstLine, firstText, err := findHeader(buffered, options)
+	lines, err := readFirstLines(buffered, options)
 	if err != nil {
 		return err
 	}
-
-	reader := rowReader{
-		input: bufio.NewReader(io.MultiReader(strings.NewReader(firstText), buffered)), delimiter: header.delimiter,
-		lineCount: firstLine - 1,
+	header, err := findHeader(lines, options)
+	if err != nil {
+		return err
 	}
+	table := io.MultiReader(strings.NewReader(strings.Join(lines[header.firstLine-1:], "")), buffered)
+	reader := rowReader{input: bufio.NewReader(table), delimiter: header.delimiter, lineCount: header.firstLine - 1}
 	var problems Problems
-	hasRow := false
-	for line := firstLine; ; {
+	hasRow, hasDataByIndex := false, map[int]bool{}
+	for line := header.firstLine; ; {
 		limiter.byteCount = 0
 		raw, err := reader.readRow()
 		if errors.Is(err, io.EOF) {
@@ -112,18 +107,28 @@ func scanFields(input io.Reader, options Options, visit func(header *header, row
 		}
 		raw.fields = header.joinQuotedCells(raw, options.Encoding)
 		row, err := header.parseRow(raw, options)
-		switch {
-		case err == nil && problems.count == 0:
-			row.Line, hasRow = line, true
-			if err := visit(header, row, raw.fields); err != nil {
+		if err != nil {
+			if !isBlankRow(raw.fields) && !header.isRepeatedBy(raw.fields) {
+				problems.Add(line, err)
+			}
+			continue
+		}
+		for _, index := range header.undeclaredIndexes {
+			if unwrapCell(getField(raw.fields, index)) != "" {
+				hasDataByIndex[index] = true
+			}
+		}
+		if row.Line, hasRow = line, true; problems.count == 0 && len(hasDataByIndex) == 0 {
+			if err := visit(row); err != nil {
 				return err
 			}
-		case err != nil && !isBlankRow(raw.fields) && !header.isRepeatedBy(raw.fields):
-			problems.Add(line, err)
 		}
 	}
-	if !hasRow && problems.count == 0 {
-		return fmt.Errorf("%w below its header on line %d", ErrNoRows, firstLine)
+	switch {
+	case len(hasDataByIndex) > 0:
+		return errors.Join(problems.ToError(), header.newUndeclaredError(slices.Sorted(maps.Keys(hasDataByIndex))))
+	case !hasRow && problems.count == 0:
+		return fmt.Errorf("%w below its header on line %d", ErrNoRows, header.firstLine)
 	}
 	return problems.ToError()
 }
@@ -143,9 +148,6 @@ func (header *header) parseRow(raw rawRow, options Options) (row Row, err error)
 			return Row{}, err
 		}
 		row.PriorSpendUnits, err = parsePriorSpend(getField(raw.fields, header.priorSpendIndex), *options.CapacityUnits)
-	}
-	if err == nil && row.PriorSpendUnits == 0 {
-		err = header.checkOtherSpends(raw.fields)
 	}
 	return row, err
 }

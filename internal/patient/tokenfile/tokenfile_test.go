@@ -22,22 +22,22 @@ var (
 	hexA, hexB     = FormatToken(tokenA, identity.TokenEncodingHex), FormatToken(tokenB, identity.TokenEncodingHex)
 	// expandTokens fills the placeholders of a test file.
 	expandTokens = strings.NewReplacer("$A", hexA, "$B", hexB, "$U", strings.ToUpper(hexB)).Replace
-	hexOptions   = Options{Encoding: identity.TokenEncodingHex, CapacityUnits: new(uint64(2e15))}
+	// hexOptions ignores the columns that the tests of rows use.
+	hexOptions = Options{
+		Encoding: identity.TokenEncodingHex, CapacityUnits: new(uint64(2e15)),
+		IgnoredColumns: strings.Fields("id name score note hash address site year visits comment ward"),
+	}
 )
 
 func readRows(text string, options Options) (rows []Row, err error) {
-	rowCount, err := Validate(strings.NewReader(text), options, func(int) error { return nil })
-	if err != nil {
-		return nil, err
-	}
-	err = Scan(strings.NewReader(text), options, func(row Row) error {
+	err = Validate(strings.NewReader(text), options, func(row Row) error {
 		rows = append(rows, row)
 		return nil
 	})
-	if err == nil && len(rows) != rowCount {
-		panic(fmt.Sprintf("Scan visited %d rows, and Validate counted %d", len(rows), rowCount))
+	if err != nil {
+		return nil, err
 	}
-	return rows, err
+	return rows, nil
 }
 
 func TestScanAcceptsExportVariants(t *testing.T) {
@@ -92,7 +92,7 @@ func TestValidateRefusesInvalidFiles(t *testing.T) {
 		{"1,$A\nid,token\n2,$B\n", "line 1 has a token"},
 		{"id\n1\n", "no header in the first 100 lines"},
 		{"token,Token\n$A,$B\n", "line 1: columns 1 and 2 are both the token column"},
-		{"token,prior_epsilon\n$A,1\n", `line 1: column 2 ("priorepsilon") would be ignored`},
+		{"token,prior_epsilon\n$A,1\n", "--ignore-columns 'prior_epsilon'"},
 		{"PK\x03\x04\x14", "line 1 is binary data"},
 		{"id,token\n1,$A\n2,\n3\n", "2 rows are invalid:\n  line 3: token is empty\n  line 4: token is empty"},
 		{"token\n" + strings.Repeat("0", 64), "line 2: token is all zeros"},
@@ -190,7 +190,7 @@ func TestScanVisitsNoRowAfterAnInvalidOne(t *testing.T) {
 }
 
 func TestValidateStopsAtProgressError(t *testing.T) {
-	_, err := Validate(strings.NewReader(expandTokens("token\n$A\n")), hexOptions, func(int) error { return io.ErrClosedPipe })
+	err := Validate(strings.NewReader(expandTokens("token\n$A\n")), hexOptions, func(Row) error { return io.ErrClosedPipe })
 	if !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("error %v, expected %v", err, io.ErrClosedPipe)
 	}
@@ -258,7 +258,7 @@ func BenchmarkValidate(b *testing.B) {
 	}
 	b.SetBytes(int64(text.Len()))
 	for b.Loop() {
-		if _, err := Validate(strings.NewReader(text.String()), hexOptions, func(int) error { return nil }); err != nil {
+		if err := Validate(strings.NewReader(text.String()), hexOptions, func(Row) error { return nil }); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -65,6 +65,7 @@ func (ledger *Ledger) SubmitStudy(
 	completed := &pomonav1.StudySpec{}
 	proto.Merge(completed, spec)
 	completed.Tensors, completed.InitialWeightsSha256 = studyspec.ListTensors(initialModel), hash[:]
+	studyspec.SelectFormatVersion(completed)
 	request := &pomonav1.CreateStudyRequest{Spec: completed, InitialWeights: file}
 	for _, applyOption := range options {
 		applyOption(request)
@@ -83,6 +84,17 @@ func (ledger *Ledger) FetchModel(ctx context.Context, study string, version uint
 		return nil, err
 	}
 	return DecodeModel(response.GetWeights())
+}
+
+// FetchEvaluationReport returns the figures and score histograms, for all patients and for each group, of a retained version
+// that an evaluation round released.
+func (ledger *Ledger) FetchEvaluationReport(ctx context.Context, study string, version uint64) (*pomonav1.EvaluationReport, error) {
+	response, err := ledger.GetModel(ctx,
+		&pomonav1.GetModelRequest{Study: study, Version: &version, MetadataOnly: true, IncludeEvaluationReport: true})
+	if err == nil && response.EvaluationReport == nil {
+		err = fmt.Errorf("version %d of study %q has no evaluation report", version, study)
+	}
+	return response.GetEvaluationReport(), err
 }
 
 // modelRangeBytes is the size of the chunks in which the ledger stores a model.

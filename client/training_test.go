@@ -141,7 +141,7 @@ func (cluster testCluster) testEvaluator(t *testing.T) {
 	}
 	var deviations []float64
 	for name, clientCount := range map[string]int{"full": hospitalCount, "partial": hospitalCount - 1} {
-		spec := &pomonav1.StudySpec{Name: name, RoundCount: 1, Evaluation: &pomonav1.EvaluationSpec{}}
+		spec := &pomonav1.StudySpec{Name: name, RoundCount: 1, FormatVersion: 1, Evaluation: &pomonav1.EvaluationSpec{}}
 		study := cluster.submitAsResearcher(t, spec)
 		study.participants = study.participants[:clientCount]
 		study.runParticipants(func(ctx context.Context, participant participant) error {

@@ -25,7 +25,7 @@ DIVISOR = 500
 
 def plan_noise_multiplier(epsilon: float, round_count: int) -> float:
     with tempfile.TemporaryDirectory() as directory:
-        settings = {"round_count": round_count, "max_cohort_size": 1000}
+        settings = {"round_count": round_count, "clip_norm": 1, "max_cohort_size": 1000}
         path = write_study_file(Path(directory, "plan.toml"), {"weight": torch.zeros(FEATURE_COUNT + 1)}, settings)
         plan = run_pomona("study", "plan", path, "--offline", "--json", "--target-epsilon", epsilon, "--delta", DELTA)
     return float(json.loads(plan)["noise_multiplier"])

@@ -144,7 +144,8 @@ A study cannot be changed. Repeating the command with the same file succeeds. Th
   initial_weights = "initial.safetensors"   # relative to this file
   round_count = 20
   client_count = 4
-  noise_multiplier = 30`,
+  noise_multiplier = 30
+  clip_norm = 4                             # the L2 bound on one patient's gradient`,
 		Example: "  pomona study create heart.toml",
 		Args:    requireArguments("FILE"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {

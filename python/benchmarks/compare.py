@@ -81,7 +81,7 @@ def time_rounds(
 
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor, start_cluster() as cluster:
         cluster.run_command("admin", "policy", "create", "standard", "--epsilon", 8, "--delta", 1e-5)
-        settings = {"round_count": round_count, "noise_multiplier": 100, "allow_noisy_rounds": True}
+        settings = {"round_count": round_count, "noise_multiplier": 100, "clip_norm": 1, "allow_noisy_rounds": True}
         settings |= {"join_timeout": "10m", "upload_timeout": "1h", "max_cohort_size": len(tokens)}
         cluster.create_study(
             "comparison", get_trainable_parameters(model), {**settings, "optimizer.learning_rate": 1e-6}

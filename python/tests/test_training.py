@@ -28,6 +28,7 @@ from pomona.torch import get_trainable_parameters, load_weights, train_model
 SETTINGS = {
     "round_count": 1,
     "noise_multiplier": 0.1,
+    "clip_norm": 1,
     "max_allowance_share": 1,
     "max_cohort_size": 1000,
     "join_timeout": "60s",

@@ -524,14 +524,17 @@ type Evaluation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Loss     float64                `protobuf:"fixed64,1,opt,name=loss,proto3" json:"loss,omitempty"`
 	Accuracy *float64               `protobuf:"fixed64,2,opt,name=accuracy,proto3,oneof" json:"accuracy,omitempty"`
-	// Also unset if the noised count of either label is too small for its noise, or if the bins are too coarse for the predictions.
+	// In a study of format_version 1, also unset if the noised count of either label is too small for its noise, or if the
+	// bins are too coarse for the predictions.
 	Auroc *float64 `protobuf:"fixed64,3,opt,name=auroc,proto3,oneof" json:"auroc,omitempty"`
 	// The noised number of sampled patients, at least 1.
 	PatientCount float64 `protobuf:"fixed64,4,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
-	// The approximate standard deviation of the noise in accuracy, and in loss
-	// divided by max_loss. Except for the operator and auditors, it is estimated
-	// from the specification, and does not depend on the roster.
-	Noise         float64 `protobuf:"fixed64,5,opt,name=noise,proto3" json:"noise,omitempty"`
+	// Only in a study of format_version 1: the approximate standard deviation of
+	// the noise in accuracy, and in loss divided by max_loss. Except for the
+	// operator and auditors, it assumes one client at each hospital.
+	Noise float64 `protobuf:"fixed64,5,opt,name=noise,proto3" json:"noise,omitempty"`
+	// From format_version 2: the values above and others, with their intervals.
+	Figures       *EvaluationFigures `protobuf:"bytes,6,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +604,330 @@ func (x *Evaluation) GetNoise() float64 {
 	return 0
 }
 
+func (x *Evaluation) GetFigures() *EvaluationFigures {
+	if x != nil {
+		return x.Figures
+	}
+	return nil
+}
+
+// Estimate is a noised value with a 95% interval for the exact value of the
+// evaluated patients. The interval is computed from the noised sum alone. It is
+// the figure's whole range if the sum has too few patients for the figure.
+type Estimate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value float64                `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
+	Lower float64                `protobuf:"fixed64,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	// Infinite if the figure has no upper bound.
+	Upper         float64 `protobuf:"fixed64,3,opt,name=upper,proto3" json:"upper,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Estimate) Reset() {
+	*x = Estimate{}
+	mi := &file_pomona_v1_outcome_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Estimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Estimate) ProtoMessage() {}
+
+func (x *Estimate) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_outcome_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
+func (*Estimate) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_outcome_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Estimate) GetValue() float64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *Estimate) GetLower() float64 {
+	if x != nil {
+		return x.Lower
+	}
+	return 0
+}
+
+func (x *Estimate) GetUpper() float64 {
+	if x != nil {
+		return x.Upper
+	}
+	return 0
+}
+
+// EvaluationFigures describe a set of patients, each with the same weight. A
+// patient of several hospitals contributes one hospital's rows. A figure is
+// unset if the task does not have it.
+type EvaluationFigures struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The patients who have a labeled row.
+	PatientCount *Estimate `protobuf:"bytes,1,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
+	Loss         *Estimate `protobuf:"bytes,2,opt,name=loss,proto3" json:"loss,omitempty"`
+	Accuracy     *Estimate `protobuf:"bytes,3,opt,name=accuracy,proto3" json:"accuracy,omitempty"`
+	Auroc        *Estimate `protobuf:"bytes,4,opt,name=auroc,proto3" json:"auroc,omitempty"`
+	// The fraction with label 1.
+	ObservedRisk *Estimate `protobuf:"bytes,5,opt,name=observed_risk,json=observedRisk,proto3" json:"observed_risk,omitempty"`
+	// The mean predicted probability.
+	PredictedRisk *Estimate `protobuf:"bytes,6,opt,name=predicted_risk,json=predictedRisk,proto3" json:"predicted_risk,omitempty"`
+	// predicted_risk divided by observed_risk.
+	Calibration *Estimate `protobuf:"bytes,7,opt,name=calibration,proto3" json:"calibration,omitempty"`
+	// The fraction whose gradient's norm exceeds clip_norm, among the patients
+	// whose programs reported it.
+	ClippedFraction *Estimate `protobuf:"bytes,8,opt,name=clipped_fraction,json=clippedFraction,proto3" json:"clipped_fraction,omitempty"`
+	// The fraction whose loss was NaN or outside [-max_loss, max_loss].
+	ClampedLossFraction *Estimate `protobuf:"bytes,9,opt,name=clamped_loss_fraction,json=clampedLossFraction,proto3" json:"clamped_loss_fraction,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *EvaluationFigures) Reset() {
+	*x = EvaluationFigures{}
+	mi := &file_pomona_v1_outcome_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluationFigures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluationFigures) ProtoMessage() {}
+
+func (x *EvaluationFigures) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_outcome_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluationFigures.ProtoReflect.Descriptor instead.
+func (*EvaluationFigures) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_outcome_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EvaluationFigures) GetPatientCount() *Estimate {
+	if x != nil {
+		return x.PatientCount
+	}
+	return nil
+}
+
+func (x *EvaluationFigures) GetLoss() *Estimate {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *EvaluationFigures) GetAccuracy() *Estimate {
+	if x != nil {
+		return x.Accuracy
+	}
+	return nil
+}
+
+func (x *EvaluationFigures) GetAuroc() *Estimate {
+	if x != nil {
+		return x.Auroc
+	}
+	return nil
+}
+
+func (x *EvaluationFigures) GetObservedRisk() *Estimate {
+	if x != nil {
+		return x.ObservedRisk
+	}
+	return nil
+}
+
+func (x *EvaluationFigures) GetPredictedRisk() *Estimate {
+	if x != nil {
+		return x.PredictedRisk
+	}
+	return nil
+}
+
+func (x *EvaluationFigures) GetCalibration() *Estimate {
+	if x != nil {
+		return x.Calibration
+	}
+	return nil
+}
+
+func (x *EvaluationFigures) GetClippedFraction() *Estimate {
+	if x != nil {
+		return x.ClippedFraction
+	}
+	return nil
+}
+
+func (x *EvaluationFigures) GetClampedLossFraction() *Estimate {
+	if x != nil {
+		return x.ClampedLossFraction
+	}
+	return nil
+}
+
+// EvaluationReport is everything that one evaluation round released.
+type EvaluationReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All patients first, and then the groups of group_by in its order.
+	Groups []*EvaluationGroup `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// For a binary task: the probabilities that bound the bins, from 0 to 1.
+	ScoreBinEdges []float64 `protobuf:"fixed64,2,rep,packed,name=score_bin_edges,json=scoreBinEdges,proto3" json:"score_bin_edges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvaluationReport) Reset() {
+	*x = EvaluationReport{}
+	mi := &file_pomona_v1_outcome_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluationReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluationReport) ProtoMessage() {}
+
+func (x *EvaluationReport) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_outcome_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluationReport.ProtoReflect.Descriptor instead.
+func (*EvaluationReport) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_outcome_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EvaluationReport) GetGroups() []*EvaluationGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *EvaluationReport) GetScoreBinEdges() []float64 {
+	if x != nil {
+		return x.ScoreBinEdges
+	}
+	return nil
+}
+
+type EvaluationGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are empty for all patients.
+	Attribute string             `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
+	Value     string             `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Figures   *EvaluationFigures `protobuf:"bytes,3,opt,name=figures,proto3" json:"figures,omitempty"`
+	// For a binary task: the noised score histogram of each label. A bin can be
+	// negative. The noise of neighboring bins cancels, so a sum over a range of
+	// bins has little more noise than one bin.
+	NegativeCounts []float32 `protobuf:"fixed32,4,rep,packed,name=negative_counts,json=negativeCounts,proto3" json:"negative_counts,omitempty"`
+	PositiveCounts []float32 `protobuf:"fixed32,5,rep,packed,name=positive_counts,json=positiveCounts,proto3" json:"positive_counts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *EvaluationGroup) Reset() {
+	*x = EvaluationGroup{}
+	mi := &file_pomona_v1_outcome_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluationGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluationGroup) ProtoMessage() {}
+
+func (x *EvaluationGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_outcome_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluationGroup.ProtoReflect.Descriptor instead.
+func (*EvaluationGroup) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_outcome_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EvaluationGroup) GetAttribute() string {
+	if x != nil {
+		return x.Attribute
+	}
+	return ""
+}
+
+func (x *EvaluationGroup) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *EvaluationGroup) GetFigures() *EvaluationFigures {
+	if x != nil {
+		return x.Figures
+	}
+	return nil
+}
+
+func (x *EvaluationGroup) GetNegativeCounts() []float32 {
+	if x != nil {
+		return x.NegativeCounts
+	}
+	return nil
+}
+
+func (x *EvaluationGroup) GetPositiveCounts() []float32 {
+	if x != nil {
+		return x.PositiveCounts
+	}
+	return nil
+}
+
 // SurvivorCertificate is the trustees' agreement on one survivor set. The
 // ledger stores it without interpreting it.
 type SurvivorCertificate struct {
@@ -616,7 +943,7 @@ type SurvivorCertificate struct {
 
 func (x *SurvivorCertificate) Reset() {
 	*x = SurvivorCertificate{}
-	mi := &file_pomona_v1_outcome_proto_msgTypes[5]
+	mi := &file_pomona_v1_outcome_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +955,7 @@ func (x *SurvivorCertificate) String() string {
 func (*SurvivorCertificate) ProtoMessage() {}
 
 func (x *SurvivorCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_outcome_proto_msgTypes[5]
+	mi := &file_pomona_v1_outcome_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +968,7 @@ func (x *SurvivorCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorCertificate.ProtoReflect.Descriptor instead.
 func (*SurvivorCertificate) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_outcome_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_outcome_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SurvivorCertificate) GetDigest() []byte {
@@ -675,7 +1002,7 @@ type TrusteeSignature struct {
 
 func (x *TrusteeSignature) Reset() {
 	*x = TrusteeSignature{}
-	mi := &file_pomona_v1_outcome_proto_msgTypes[6]
+	mi := &file_pomona_v1_outcome_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +1014,7 @@ func (x *TrusteeSignature) String() string {
 func (*TrusteeSignature) ProtoMessage() {}
 
 func (x *TrusteeSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_outcome_proto_msgTypes[6]
+	mi := &file_pomona_v1_outcome_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +1027,7 @@ func (x *TrusteeSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrusteeSignature.ProtoReflect.Descriptor instead.
 func (*TrusteeSignature) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_outcome_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_outcome_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrusteeSignature) GetTrustee() string {
@@ -762,16 +1089,40 @@ const file_pomona_v1_outcome_proto_rawDesc = "" +
 	"\n" +
 	"prepare_ms\x18\x05 \x01(\rR\tprepareMs\x12\x1b\n" +
 	"\tcommit_ms\x18\x06 \x01(\rR\bcommitMs\x12\x1b\n" +
-	"\tunmask_ms\x18\a \x01(\rR\bunmaskMs\"\xae\x01\n" +
+	"\tunmask_ms\x18\a \x01(\rR\bunmaskMs\"\xe6\x01\n" +
 	"\n" +
 	"Evaluation\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\x01R\x04loss\x12\x1f\n" +
 	"\baccuracy\x18\x02 \x01(\x01H\x00R\baccuracy\x88\x01\x01\x12\x19\n" +
 	"\x05auroc\x18\x03 \x01(\x01H\x01R\x05auroc\x88\x01\x01\x12#\n" +
 	"\rpatient_count\x18\x04 \x01(\x01R\fpatientCount\x12\x14\n" +
-	"\x05noise\x18\x05 \x01(\x01R\x05noiseB\v\n" +
+	"\x05noise\x18\x05 \x01(\x01R\x05noise\x126\n" +
+	"\afigures\x18\x06 \x01(\v2\x1c.pomona.v1.EvaluationFiguresR\afiguresB\v\n" +
 	"\t_accuracyB\b\n" +
-	"\x06_auroc\"\x8b\x01\n" +
+	"\x06_auroc\"L\n" +
+	"\bEstimate\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x14\n" +
+	"\x05lower\x18\x02 \x01(\x01R\x05lower\x12\x14\n" +
+	"\x05upper\x18\x03 \x01(\x01R\x05upper\"\x88\x04\n" +
+	"\x11EvaluationFigures\x128\n" +
+	"\rpatient_count\x18\x01 \x01(\v2\x13.pomona.v1.EstimateR\fpatientCount\x12'\n" +
+	"\x04loss\x18\x02 \x01(\v2\x13.pomona.v1.EstimateR\x04loss\x12/\n" +
+	"\baccuracy\x18\x03 \x01(\v2\x13.pomona.v1.EstimateR\baccuracy\x12)\n" +
+	"\x05auroc\x18\x04 \x01(\v2\x13.pomona.v1.EstimateR\x05auroc\x128\n" +
+	"\robserved_risk\x18\x05 \x01(\v2\x13.pomona.v1.EstimateR\fobservedRisk\x12:\n" +
+	"\x0epredicted_risk\x18\x06 \x01(\v2\x13.pomona.v1.EstimateR\rpredictedRisk\x125\n" +
+	"\vcalibration\x18\a \x01(\v2\x13.pomona.v1.EstimateR\vcalibration\x12>\n" +
+	"\x10clipped_fraction\x18\b \x01(\v2\x13.pomona.v1.EstimateR\x0fclippedFraction\x12G\n" +
+	"\x15clamped_loss_fraction\x18\t \x01(\v2\x13.pomona.v1.EstimateR\x13clampedLossFraction\"n\n" +
+	"\x10EvaluationReport\x122\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1a.pomona.v1.EvaluationGroupR\x06groups\x12&\n" +
+	"\x0fscore_bin_edges\x18\x02 \x03(\x01R\rscoreBinEdges\"\xcf\x01\n" +
+	"\x0fEvaluationGroup\x12\x1c\n" +
+	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x126\n" +
+	"\afigures\x18\x03 \x01(\v2\x1c.pomona.v1.EvaluationFiguresR\afigures\x12'\n" +
+	"\x0fnegative_counts\x18\x04 \x03(\x02R\x0enegativeCounts\x12'\n" +
+	"\x0fpositive_counts\x18\x05 \x03(\x02R\x0epositiveCounts\"\x8b\x01\n" +
 	"\x13SurvivorCertificate\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12;\n" +
 	"\n" +
@@ -805,7 +1156,7 @@ func file_pomona_v1_outcome_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_outcome_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_outcome_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_pomona_v1_outcome_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_pomona_v1_outcome_proto_goTypes = []any{
 	(OutcomeState)(0),           // 0: pomona.v1.OutcomeState
 	(*AttemptID)(nil),           // 1: pomona.v1.AttemptID
@@ -813,22 +1164,38 @@ var file_pomona_v1_outcome_proto_goTypes = []any{
 	(*Outcome)(nil),             // 3: pomona.v1.Outcome
 	(*StageTimings)(nil),        // 4: pomona.v1.StageTimings
 	(*Evaluation)(nil),          // 5: pomona.v1.Evaluation
-	(*SurvivorCertificate)(nil), // 6: pomona.v1.SurvivorCertificate
-	(*TrusteeSignature)(nil),    // 7: pomona.v1.TrusteeSignature
+	(*Estimate)(nil),            // 6: pomona.v1.Estimate
+	(*EvaluationFigures)(nil),   // 7: pomona.v1.EvaluationFigures
+	(*EvaluationReport)(nil),    // 8: pomona.v1.EvaluationReport
+	(*EvaluationGroup)(nil),     // 9: pomona.v1.EvaluationGroup
+	(*SurvivorCertificate)(nil), // 10: pomona.v1.SurvivorCertificate
+	(*TrusteeSignature)(nil),    // 11: pomona.v1.TrusteeSignature
 }
 var file_pomona_v1_outcome_proto_depIdxs = []int32{
-	1, // 0: pomona.v1.Outcome.attempt:type_name -> pomona.v1.AttemptID
-	2, // 1: pomona.v1.Outcome.transaction:type_name -> pomona.v1.TransactionID
-	0, // 2: pomona.v1.Outcome.state:type_name -> pomona.v1.OutcomeState
-	6, // 3: pomona.v1.Outcome.certificate:type_name -> pomona.v1.SurvivorCertificate
-	5, // 4: pomona.v1.Outcome.evaluation:type_name -> pomona.v1.Evaluation
-	4, // 5: pomona.v1.Outcome.timings:type_name -> pomona.v1.StageTimings
-	7, // 6: pomona.v1.SurvivorCertificate.signatures:type_name -> pomona.v1.TrusteeSignature
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: pomona.v1.Outcome.attempt:type_name -> pomona.v1.AttemptID
+	2,  // 1: pomona.v1.Outcome.transaction:type_name -> pomona.v1.TransactionID
+	0,  // 2: pomona.v1.Outcome.state:type_name -> pomona.v1.OutcomeState
+	10, // 3: pomona.v1.Outcome.certificate:type_name -> pomona.v1.SurvivorCertificate
+	5,  // 4: pomona.v1.Outcome.evaluation:type_name -> pomona.v1.Evaluation
+	4,  // 5: pomona.v1.Outcome.timings:type_name -> pomona.v1.StageTimings
+	7,  // 6: pomona.v1.Evaluation.figures:type_name -> pomona.v1.EvaluationFigures
+	6,  // 7: pomona.v1.EvaluationFigures.patient_count:type_name -> pomona.v1.Estimate
+	6,  // 8: pomona.v1.EvaluationFigures.loss:type_name -> pomona.v1.Estimate
+	6,  // 9: pomona.v1.EvaluationFigures.accuracy:type_name -> pomona.v1.Estimate
+	6,  // 10: pomona.v1.EvaluationFigures.auroc:type_name -> pomona.v1.Estimate
+	6,  // 11: pomona.v1.EvaluationFigures.observed_risk:type_name -> pomona.v1.Estimate
+	6,  // 12: pomona.v1.EvaluationFigures.predicted_risk:type_name -> pomona.v1.Estimate
+	6,  // 13: pomona.v1.EvaluationFigures.calibration:type_name -> pomona.v1.Estimate
+	6,  // 14: pomona.v1.EvaluationFigures.clipped_fraction:type_name -> pomona.v1.Estimate
+	6,  // 15: pomona.v1.EvaluationFigures.clamped_loss_fraction:type_name -> pomona.v1.Estimate
+	9,  // 16: pomona.v1.EvaluationReport.groups:type_name -> pomona.v1.EvaluationGroup
+	7,  // 17: pomona.v1.EvaluationGroup.figures:type_name -> pomona.v1.EvaluationFigures
+	11, // 18: pomona.v1.SurvivorCertificate.signatures:type_name -> pomona.v1.TrusteeSignature
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_outcome_proto_init() }
@@ -847,7 +1214,7 @@ func file_pomona_v1_outcome_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_outcome_proto_rawDesc), len(file_pomona_v1_outcome_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -989,6 +989,8 @@ type ReleaseModelRequest struct {
 	Evaluation *Evaluation `protobuf:"bytes,5,opt,name=evaluation,proto3" json:"evaluation,omitempty"`
 	// Optional.
 	Timings *StageTimings `protobuf:"bytes,6,opt,name=timings,proto3" json:"timings,omitempty"`
+	// Set exactly if evaluation has figures.
+	EvaluationReport *EvaluationReport `protobuf:"bytes,7,opt,name=evaluation_report,json=evaluationReport,proto3" json:"evaluation_report,omitempty"`
 	// If set, replaces the study's noise_check.
 	NoiseCheck *NoiseCheck `protobuf:"bytes,30,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
 	// If set, the sum was not applied, and the study pauses with this reason.
@@ -1068,6 +1070,13 @@ func (x *ReleaseModelRequest) GetEvaluation() *Evaluation {
 func (x *ReleaseModelRequest) GetTimings() *StageTimings {
 	if x != nil {
 		return x.Timings
+	}
+	return nil
+}
+
+func (x *ReleaseModelRequest) GetEvaluationReport() *EvaluationReport {
+	if x != nil {
+		return x.EvaluationReport
 	}
 	return nil
 }
@@ -1304,7 +1313,7 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\vcertificate\x18\x02 \x01(\v2\x1e.pomona.v1.SurvivorCertificateR\vcertificate\x123\n" +
 	"\n" +
 	"sealed_sum\x18\x03 \x01(\v2\x14.pomona.v1.SealedSumR\tsealedSum\x12#\n" +
-	"\rcharged_count\x18\x1e \x01(\x04R\fchargedCount\"\x9f\x03\n" +
+	"\rcharged_count\x18\x1e \x01(\x04R\fchargedCount\"\xe9\x03\n" +
 	"\x13ReleaseModelRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12'\n" +
@@ -1314,7 +1323,8 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18\x05 \x01(\v2\x15.pomona.v1.EvaluationR\n" +
 	"evaluation\x121\n" +
-	"\atimings\x18\x06 \x01(\v2\x17.pomona.v1.StageTimingsR\atimings\x126\n" +
+	"\atimings\x18\x06 \x01(\v2\x17.pomona.v1.StageTimingsR\atimings\x12H\n" +
+	"\x11evaluation_report\x18\a \x01(\v2\x1b.pomona.v1.EvaluationReportR\x10evaluationReport\x126\n" +
 	"\vnoise_check\x18\x1e \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
 	"noiseCheck\x12)\n" +
 	"\x10rejection_reason\x18\x1f \x01(\tR\x0frejectionReason\x12)\n" +
@@ -1373,7 +1383,8 @@ var file_pomona_v1_round_proto_goTypes = []any{
 	(*Outcome)(nil),                   // 24: pomona.v1.Outcome
 	(*Evaluation)(nil),                // 25: pomona.v1.Evaluation
 	(*StageTimings)(nil),              // 26: pomona.v1.StageTimings
-	(*NoiseCheck)(nil),                // 27: pomona.v1.NoiseCheck
+	(*EvaluationReport)(nil),          // 27: pomona.v1.EvaluationReport
+	(*NoiseCheck)(nil),                // 28: pomona.v1.NoiseCheck
 }
 var file_pomona_v1_round_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.RenewLeaseRequest.mode:type_name -> pomona.v1.LeaseMode
@@ -1394,14 +1405,15 @@ var file_pomona_v1_round_proto_depIdxs = []int32{
 	20, // 15: pomona.v1.ReleaseModelRequest.attempt:type_name -> pomona.v1.AttemptID
 	25, // 16: pomona.v1.ReleaseModelRequest.evaluation:type_name -> pomona.v1.Evaluation
 	26, // 17: pomona.v1.ReleaseModelRequest.timings:type_name -> pomona.v1.StageTimings
-	27, // 18: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
-	24, // 19: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
-	20, // 20: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 18: pomona.v1.ReleaseModelRequest.evaluation_report:type_name -> pomona.v1.EvaluationReport
+	28, // 19: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
+	24, // 20: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
+	20, // 21: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_round_proto_init() }

@@ -23,11 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ScoreScale is the scale on which the bins of a score histogram are equal.
+type ScoreScale int32
+
+const (
+	ScoreScale_SCORE_SCALE_UNSPECIFIED ScoreScale = 0
+	// From -10 to 10. The first and last bins also have the scores beyond that.
+	ScoreScale_SCORE_SCALE_LOGIT       ScoreScale = 1
+	ScoreScale_SCORE_SCALE_PROBABILITY ScoreScale = 2
+)
+
+// Enum value maps for ScoreScale.
+var (
+	ScoreScale_name = map[int32]string{
+		0: "SCORE_SCALE_UNSPECIFIED",
+		1: "SCORE_SCALE_LOGIT",
+		2: "SCORE_SCALE_PROBABILITY",
+	}
+	ScoreScale_value = map[string]int32{
+		"SCORE_SCALE_UNSPECIFIED": 0,
+		"SCORE_SCALE_LOGIT":       1,
+		"SCORE_SCALE_PROBABILITY": 2,
+	}
+)
+
+func (x ScoreScale) Enum() *ScoreScale {
+	p := new(ScoreScale)
+	*p = x
+	return p
+}
+
+func (x ScoreScale) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ScoreScale) Descriptor() protoreflect.EnumDescriptor {
+	return file_pomona_v1_study_proto_enumTypes[0].Descriptor()
+}
+
+func (ScoreScale) Type() protoreflect.EnumType {
+	return &file_pomona_v1_study_proto_enumTypes[0]
+}
+
+func (x ScoreScale) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ScoreScale.Descriptor instead.
+func (ScoreScale) EnumDescriptor() ([]byte, []int) {
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{0}
+}
+
 type EvaluationTask int32
 
 const (
 	EvaluationTask_EVALUATION_TASK_UNSPECIFIED EvaluationTask = 0
-	// Loss, accuracy and AUROC.
+	// Loss, accuracy, AUROC, calibration and score histograms.
 	EvaluationTask_EVALUATION_TASK_BINARY EvaluationTask = 1
 	// Loss and accuracy.
 	EvaluationTask_EVALUATION_TASK_MULTICLASS EvaluationTask = 2
@@ -62,11 +113,11 @@ func (x EvaluationTask) String() string {
 }
 
 func (EvaluationTask) Descriptor() protoreflect.EnumDescriptor {
-	return file_pomona_v1_study_proto_enumTypes[0].Descriptor()
+	return file_pomona_v1_study_proto_enumTypes[1].Descriptor()
 }
 
 func (EvaluationTask) Type() protoreflect.EnumType {
-	return &file_pomona_v1_study_proto_enumTypes[0]
+	return &file_pomona_v1_study_proto_enumTypes[1]
 }
 
 func (x EvaluationTask) Number() protoreflect.EnumNumber {
@@ -75,7 +126,7 @@ func (x EvaluationTask) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EvaluationTask.Descriptor instead.
 func (EvaluationTask) EnumDescriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{0}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{1}
 }
 
 type StudyState int32
@@ -119,11 +170,11 @@ func (x StudyState) String() string {
 }
 
 func (StudyState) Descriptor() protoreflect.EnumDescriptor {
-	return file_pomona_v1_study_proto_enumTypes[1].Descriptor()
+	return file_pomona_v1_study_proto_enumTypes[2].Descriptor()
 }
 
 func (StudyState) Type() protoreflect.EnumType {
-	return &file_pomona_v1_study_proto_enumTypes[1]
+	return &file_pomona_v1_study_proto_enumTypes[2]
 }
 
 func (x StudyState) Number() protoreflect.EnumNumber {
@@ -132,7 +183,7 @@ func (x StudyState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StudyState.Descriptor instead.
 func (StudyState) EnumDescriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{1}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{2}
 }
 
 // StudySpec is the immutable definition of a study. Its hash is the SHA-256 of
@@ -179,7 +230,9 @@ type StudySpec struct {
 	RetainedVersionCount uint32 `protobuf:"varint,17,opt,name=retained_version_count,json=retainedVersionCount,proto3" json:"retained_version_count,omitempty"`
 	// Unset means that every round trains.
 	Evaluation *EvaluationSpec `protobuf:"bytes,18,opt,name=evaluation,proto3" json:"evaluation,omitempty"`
-	// Zero means 1, the only version.
+	// Zero means 1. Set 2 with evaluation, as the command line and the Go library
+	// do. In version 1 an evaluation is part of a vector of the model's length,
+	// has the training rounds' noise and sampling rate, and gives no intervals.
 	FormatVersion uint32 `protobuf:"varint,19,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -349,16 +402,26 @@ func (x *StudySpec) GetFormatVersion() uint32 {
 }
 
 // EvaluationSpec makes some rounds release metrics and keep the weights. They
-// count toward round_count, and cost the same as any other round.
+// count toward round_count. Each is a sum with its own length, noise and cost,
+// over all admitted patients.
 type EvaluationSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rounds whose number is a multiple of interval evaluate.
 	Interval uint64         `protobuf:"varint,1,opt,name=interval,proto3" json:"interval,omitempty"`
 	Task     EvaluationTask `protobuf:"varint,2,opt,name=task,proto3,enum=pomona.v1.EvaluationTask" json:"task,omitempty"`
-	// Each patient's loss is clamped to [0, max_loss].
+	// Each patient's loss is clamped to [-max_loss, max_loss]. Zero means 4.
 	MaxLoss float64 `protobuf:"fixed64,3,opt,name=max_loss,json=maxLoss,proto3" json:"max_loss,omitempty"`
-	// For a binary task: the number of equal bins of the predicted probability.
+	// For a binary task: the even number of bins of each label's score histogram.
+	// Zero means 512.
 	ScoreBinCount uint32 `protobuf:"varint,4,opt,name=score_bin_count,json=scoreBinCount,proto3" json:"score_bin_count,omitempty"`
+	// Zero selects the value at which the evaluations are a fifth of the study's
+	// cost, and each costs at least as much as a training round.
+	NoiseMultiplier float64 `protobuf:"fixed64,5,opt,name=noise_multiplier,json=noiseMultiplier,proto3" json:"noise_multiplier,omitempty"`
+	// For a binary task. Unspecified means the logit scale.
+	ScoreScale ScoreScale `protobuf:"varint,6,opt,name=score_scale,json=scoreScale,proto3,enum=pomona.v1.ScoreScale" json:"score_scale,omitempty"`
+	// Every figure is also released for each value of each attribute. The ledger
+	// sorts them by attribute.
+	GroupBy       []*GroupAttribute `protobuf:"bytes,7,rep,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +484,80 @@ func (x *EvaluationSpec) GetScoreBinCount() uint32 {
 	return 0
 }
 
+func (x *EvaluationSpec) GetNoiseMultiplier() float64 {
+	if x != nil {
+		return x.NoiseMultiplier
+	}
+	return 0
+}
+
+func (x *EvaluationSpec) GetScoreScale() ScoreScale {
+	if x != nil {
+		return x.ScoreScale
+	}
+	return ScoreScale_SCORE_SCALE_UNSPECIFIED
+}
+
+func (x *EvaluationSpec) GetGroupBy() []*GroupAttribute {
+	if x != nil {
+		return x.GroupBy
+	}
+	return nil
+}
+
+// GroupAttribute declares groups of patients. A patient has at most one value.
+type GroupAttribute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attribute     string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
+	Values        []string               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupAttribute) Reset() {
+	*x = GroupAttribute{}
+	mi := &file_pomona_v1_study_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupAttribute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupAttribute) ProtoMessage() {}
+
+func (x *GroupAttribute) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_study_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupAttribute.ProtoReflect.Descriptor instead.
+func (*GroupAttribute) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GroupAttribute) GetAttribute() string {
+	if x != nil {
+		return x.Attribute
+	}
+	return ""
+}
+
+func (x *GroupAttribute) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type TensorSpec struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -431,7 +568,7 @@ type TensorSpec struct {
 
 func (x *TensorSpec) Reset() {
 	*x = TensorSpec{}
-	mi := &file_pomona_v1_study_proto_msgTypes[2]
+	mi := &file_pomona_v1_study_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +580,7 @@ func (x *TensorSpec) String() string {
 func (*TensorSpec) ProtoMessage() {}
 
 func (x *TensorSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[2]
+	mi := &file_pomona_v1_study_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +593,7 @@ func (x *TensorSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TensorSpec.ProtoReflect.Descriptor instead.
 func (*TensorSpec) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{2}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TensorSpec) GetName() string {
@@ -491,7 +628,7 @@ type OptimizerSpec struct {
 
 func (x *OptimizerSpec) Reset() {
 	*x = OptimizerSpec{}
-	mi := &file_pomona_v1_study_proto_msgTypes[3]
+	mi := &file_pomona_v1_study_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +640,7 @@ func (x *OptimizerSpec) String() string {
 func (*OptimizerSpec) ProtoMessage() {}
 
 func (x *OptimizerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[3]
+	mi := &file_pomona_v1_study_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +653,7 @@ func (x *OptimizerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OptimizerSpec.ProtoReflect.Descriptor instead.
 func (*OptimizerSpec) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{3}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OptimizerSpec) GetLearningRate() float64 {
@@ -583,7 +720,7 @@ type SGDSpec struct {
 
 func (x *SGDSpec) Reset() {
 	*x = SGDSpec{}
-	mi := &file_pomona_v1_study_proto_msgTypes[4]
+	mi := &file_pomona_v1_study_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +732,7 @@ func (x *SGDSpec) String() string {
 func (*SGDSpec) ProtoMessage() {}
 
 func (x *SGDSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[4]
+	mi := &file_pomona_v1_study_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +745,7 @@ func (x *SGDSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SGDSpec.ProtoReflect.Descriptor instead.
 func (*SGDSpec) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SGDSpec) GetMomentum() float64 {
@@ -632,7 +769,7 @@ type AdamSpec struct {
 
 func (x *AdamSpec) Reset() {
 	*x = AdamSpec{}
-	mi := &file_pomona_v1_study_proto_msgTypes[5]
+	mi := &file_pomona_v1_study_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +781,7 @@ func (x *AdamSpec) String() string {
 func (*AdamSpec) ProtoMessage() {}
 
 func (x *AdamSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[5]
+	mi := &file_pomona_v1_study_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +794,7 @@ func (x *AdamSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdamSpec.ProtoReflect.Descriptor instead.
 func (*AdamSpec) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdamSpec) GetBeta1() float64 {
@@ -729,7 +866,7 @@ type Study struct {
 
 func (x *Study) Reset() {
 	*x = Study{}
-	mi := &file_pomona_v1_study_proto_msgTypes[6]
+	mi := &file_pomona_v1_study_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +878,7 @@ func (x *Study) String() string {
 func (*Study) ProtoMessage() {}
 
 func (x *Study) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[6]
+	mi := &file_pomona_v1_study_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +891,7 @@ func (x *Study) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Study.ProtoReflect.Descriptor instead.
 func (*Study) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Study) GetName() string {
@@ -915,7 +1052,7 @@ type NoiseCheck struct {
 
 func (x *NoiseCheck) Reset() {
 	*x = NoiseCheck{}
-	mi := &file_pomona_v1_study_proto_msgTypes[7]
+	mi := &file_pomona_v1_study_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1064,7 @@ func (x *NoiseCheck) String() string {
 func (*NoiseCheck) ProtoMessage() {}
 
 func (x *NoiseCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[7]
+	mi := &file_pomona_v1_study_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1077,7 @@ func (x *NoiseCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoiseCheck.ProtoReflect.Descriptor instead.
 func (*NoiseCheck) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NoiseCheck) GetPeakPatientCount() float64 {
@@ -976,7 +1113,7 @@ type ModelVersion struct {
 	// the check coordinates. For the operator and auditors only.
 	SumSha256 []byte `protobuf:"bytes,5,opt,name=sum_sha256,json=sumSha256,proto3" json:"sum_sha256,omitempty"`
 	// Set if an evaluation round produced the version, whose weights are then
-	// those of the previous one.
+	// those of the previous one. From format_version 2, the release pins it.
 	Evaluation    *Evaluation `protobuf:"bytes,6,opt,name=evaluation,proto3" json:"evaluation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -984,7 +1121,7 @@ type ModelVersion struct {
 
 func (x *ModelVersion) Reset() {
 	*x = ModelVersion{}
-	mi := &file_pomona_v1_study_proto_msgTypes[8]
+	mi := &file_pomona_v1_study_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1133,7 @@ func (x *ModelVersion) String() string {
 func (*ModelVersion) ProtoMessage() {}
 
 func (x *ModelVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[8]
+	mi := &file_pomona_v1_study_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1146,7 @@ func (x *ModelVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelVersion.ProtoReflect.Descriptor instead.
 func (*ModelVersion) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ModelVersion) GetVersion() uint64 {
@@ -1069,7 +1206,7 @@ type CreateStudyRequest struct {
 
 func (x *CreateStudyRequest) Reset() {
 	*x = CreateStudyRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[9]
+	mi := &file_pomona_v1_study_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1218,7 @@ func (x *CreateStudyRequest) String() string {
 func (*CreateStudyRequest) ProtoMessage() {}
 
 func (x *CreateStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[9]
+	mi := &file_pomona_v1_study_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1231,7 @@ func (x *CreateStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudyRequest.ProtoReflect.Descriptor instead.
 func (*CreateStudyRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{9}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateStudyRequest) GetSpec() *StudySpec {
@@ -1127,7 +1264,7 @@ type CreateStudyResponse struct {
 
 func (x *CreateStudyResponse) Reset() {
 	*x = CreateStudyResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[10]
+	mi := &file_pomona_v1_study_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1276,7 @@ func (x *CreateStudyResponse) String() string {
 func (*CreateStudyResponse) ProtoMessage() {}
 
 func (x *CreateStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[10]
+	mi := &file_pomona_v1_study_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1289,7 @@ func (x *CreateStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudyResponse.ProtoReflect.Descriptor instead.
 func (*CreateStudyResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{10}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateStudyResponse) GetStudy() *Study {
@@ -1171,7 +1308,7 @@ type GetStudyRequest struct {
 
 func (x *GetStudyRequest) Reset() {
 	*x = GetStudyRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[11]
+	mi := &file_pomona_v1_study_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1320,7 @@ func (x *GetStudyRequest) String() string {
 func (*GetStudyRequest) ProtoMessage() {}
 
 func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[11]
+	mi := &file_pomona_v1_study_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1333,7 @@ func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyRequest.ProtoReflect.Descriptor instead.
 func (*GetStudyRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{11}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStudyRequest) GetStudy() string {
@@ -1215,7 +1352,7 @@ type GetStudyResponse struct {
 
 func (x *GetStudyResponse) Reset() {
 	*x = GetStudyResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[12]
+	mi := &file_pomona_v1_study_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1364,7 @@ func (x *GetStudyResponse) String() string {
 func (*GetStudyResponse) ProtoMessage() {}
 
 func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[12]
+	mi := &file_pomona_v1_study_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1377,7 @@ func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyResponse.ProtoReflect.Descriptor instead.
 func (*GetStudyResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{12}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStudyResponse) GetStudy() *Study {
@@ -1263,7 +1400,7 @@ type ListStudiesRequest struct {
 
 func (x *ListStudiesRequest) Reset() {
 	*x = ListStudiesRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[13]
+	mi := &file_pomona_v1_study_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1412,7 @@ func (x *ListStudiesRequest) String() string {
 func (*ListStudiesRequest) ProtoMessage() {}
 
 func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[13]
+	mi := &file_pomona_v1_study_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1425,7 @@ func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesRequest.ProtoReflect.Descriptor instead.
 func (*ListStudiesRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{13}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListStudiesRequest) GetPaged() bool {
@@ -1316,7 +1453,7 @@ type StudyCursor struct {
 
 func (x *StudyCursor) Reset() {
 	*x = StudyCursor{}
-	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	mi := &file_pomona_v1_study_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1465,7 @@ func (x *StudyCursor) String() string {
 func (*StudyCursor) ProtoMessage() {}
 
 func (x *StudyCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	mi := &file_pomona_v1_study_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1478,7 @@ func (x *StudyCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyCursor.ProtoReflect.Descriptor instead.
 func (*StudyCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{14}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StudyCursor) GetDecisionGroup() uint32 {
@@ -1372,7 +1509,7 @@ type ListStudiesResponse struct {
 
 func (x *ListStudiesResponse) Reset() {
 	*x = ListStudiesResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[15]
+	mi := &file_pomona_v1_study_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1521,7 @@ func (x *ListStudiesResponse) String() string {
 func (*ListStudiesResponse) ProtoMessage() {}
 
 func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[15]
+	mi := &file_pomona_v1_study_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1534,7 @@ func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesResponse.ProtoReflect.Descriptor instead.
 func (*ListStudiesResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{15}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListStudiesResponse) GetStudies() []*Study {
@@ -1438,7 +1575,7 @@ type SetStudyStateRequest struct {
 
 func (x *SetStudyStateRequest) Reset() {
 	*x = SetStudyStateRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[16]
+	mi := &file_pomona_v1_study_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1587,7 @@ func (x *SetStudyStateRequest) String() string {
 func (*SetStudyStateRequest) ProtoMessage() {}
 
 func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[16]
+	mi := &file_pomona_v1_study_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1600,7 @@ func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateRequest.ProtoReflect.Descriptor instead.
 func (*SetStudyStateRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetStudyStateRequest) GetStudy() string {
@@ -1503,7 +1640,7 @@ type SetStudyStateResponse struct {
 
 func (x *SetStudyStateResponse) Reset() {
 	*x = SetStudyStateResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[17]
+	mi := &file_pomona_v1_study_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1652,7 @@ func (x *SetStudyStateResponse) String() string {
 func (*SetStudyStateResponse) ProtoMessage() {}
 
 func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[17]
+	mi := &file_pomona_v1_study_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1665,7 @@ func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateResponse.ProtoReflect.Descriptor instead.
 func (*SetStudyStateResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetStudyStateResponse) GetStudy() *Study {
@@ -1552,7 +1689,7 @@ type ListAttemptsRequest struct {
 
 func (x *ListAttemptsRequest) Reset() {
 	*x = ListAttemptsRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	mi := &file_pomona_v1_study_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1701,7 @@ func (x *ListAttemptsRequest) String() string {
 func (*ListAttemptsRequest) ProtoMessage() {}
 
 func (x *ListAttemptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	mi := &file_pomona_v1_study_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1714,7 @@ func (x *ListAttemptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAttemptsRequest.ProtoReflect.Descriptor instead.
 func (*ListAttemptsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{18}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListAttemptsRequest) GetStudy() string {
@@ -1618,7 +1755,7 @@ type ListAttemptsResponse struct {
 
 func (x *ListAttemptsResponse) Reset() {
 	*x = ListAttemptsResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	mi := &file_pomona_v1_study_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1767,7 @@ func (x *ListAttemptsResponse) String() string {
 func (*ListAttemptsResponse) ProtoMessage() {}
 
 func (x *ListAttemptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	mi := &file_pomona_v1_study_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1780,7 @@ func (x *ListAttemptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAttemptsResponse.ProtoReflect.Descriptor instead.
 func (*ListAttemptsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{19}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListAttemptsResponse) GetAttempts() []*Outcome {
@@ -1668,15 +1805,16 @@ type GetModelRequest struct {
 	// admitted in parts. With metadata_only and include_optimizer_state, the range
 	// is of the optimizer state. offset_bytes is at most the model's size_bytes, and a
 	// max_bytes of 0 selects the rest of the file. Ranges of 1 MiB are cheapest.
-	OffsetBytes   uint64 `protobuf:"varint,6,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
-	MaxBytes      uint64 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OffsetBytes             uint64 `protobuf:"varint,6,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
+	MaxBytes                uint64 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	IncludeEvaluationReport bool   `protobuf:"varint,8,opt,name=include_evaluation_report,json=includeEvaluationReport,proto3" json:"include_evaluation_report,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[20]
+	mi := &file_pomona_v1_study_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1826,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[20]
+	mi := &file_pomona_v1_study_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1839,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{20}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetModelRequest) GetStudy() string {
@@ -1753,6 +1891,13 @@ func (x *GetModelRequest) GetMaxBytes() uint64 {
 	return 0
 }
 
+func (x *GetModelRequest) GetIncludeEvaluationReport() bool {
+	if x != nil {
+		return x.IncludeEvaluationReport
+	}
+	return false
+}
+
 type GetModelResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Model *ModelVersion          `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
@@ -1766,13 +1911,15 @@ type GetModelResponse struct {
 	// evaluates: the FNV-1a hashes of up to 20,000 other clients that survived a
 	// round since the last skipped evaluation. Empty before cluster version 3.
 	EarlierSurvivorHashes []uint64 `protobuf:"fixed64,5,rep,packed,name=earlier_survivor_hashes,json=earlierSurvivorHashes,proto3" json:"earlier_survivor_hashes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set on request, if the version's evaluation has figures.
+	EvaluationReport *EvaluationReport `protobuf:"bytes,6,opt,name=evaluation_report,json=evaluationReport,proto3" json:"evaluation_report,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[21]
+	mi := &file_pomona_v1_study_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1931,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[21]
+	mi := &file_pomona_v1_study_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1944,7 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{21}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetModelResponse) GetModel() *ModelVersion {
@@ -1835,6 +1982,13 @@ func (x *GetModelResponse) GetEarlierSurvivorHashes() []uint64 {
 	return nil
 }
 
+func (x *GetModelResponse) GetEvaluationReport() *EvaluationReport {
+	if x != nil {
+		return x.EvaluationReport
+	}
+	return nil
+}
+
 type ListModelsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Study         string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
@@ -1844,7 +1998,7 @@ type ListModelsRequest struct {
 
 func (x *ListModelsRequest) Reset() {
 	*x = ListModelsRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[22]
+	mi := &file_pomona_v1_study_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2010,7 @@ func (x *ListModelsRequest) String() string {
 func (*ListModelsRequest) ProtoMessage() {}
 
 func (x *ListModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[22]
+	mi := &file_pomona_v1_study_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2023,7 @@ func (x *ListModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModelsRequest.ProtoReflect.Descriptor instead.
 func (*ListModelsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{22}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListModelsRequest) GetStudy() string {
@@ -1889,7 +2043,7 @@ type ListModelsResponse struct {
 
 func (x *ListModelsResponse) Reset() {
 	*x = ListModelsResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[23]
+	mi := &file_pomona_v1_study_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2055,7 @@ func (x *ListModelsResponse) String() string {
 func (*ListModelsResponse) ProtoMessage() {}
 
 func (x *ListModelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[23]
+	mi := &file_pomona_v1_study_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2068,7 @@ func (x *ListModelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModelsResponse.ProtoReflect.Descriptor instead.
 func (*ListModelsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{23}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListModelsResponse) GetModels() []*ModelVersion {
@@ -1938,7 +2092,7 @@ type PinModelRequest struct {
 
 func (x *PinModelRequest) Reset() {
 	*x = PinModelRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[24]
+	mi := &file_pomona_v1_study_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2104,7 @@ func (x *PinModelRequest) String() string {
 func (*PinModelRequest) ProtoMessage() {}
 
 func (x *PinModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[24]
+	mi := &file_pomona_v1_study_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2117,7 @@ func (x *PinModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModelRequest.ProtoReflect.Descriptor instead.
 func (*PinModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{24}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PinModelRequest) GetStudy() string {
@@ -2002,7 +2156,7 @@ type PinModelResponse struct {
 
 func (x *PinModelResponse) Reset() {
 	*x = PinModelResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[25]
+	mi := &file_pomona_v1_study_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2168,7 @@ func (x *PinModelResponse) String() string {
 func (*PinModelResponse) ProtoMessage() {}
 
 func (x *PinModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[25]
+	mi := &file_pomona_v1_study_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2181,7 @@ func (x *PinModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModelResponse.ProtoReflect.Descriptor instead.
 func (*PinModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{25}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{26}
 }
 
 var File_pomona_v1_study_proto protoreflect.FileDescriptor
@@ -2061,12 +2215,19 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"evaluation\x18\x12 \x01(\v2\x19.pomona.v1.EvaluationSpecR\n" +
 	"evaluation\x12%\n" +
 	"\x0eformat_version\x18\x13 \x01(\rR\rformatVersionB\x0e\n" +
-	"\f_max_dropout\"\x9e\x01\n" +
+	"\f_max_dropout\"\xb7\x02\n" +
 	"\x0eEvaluationSpec\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\x04R\binterval\x12-\n" +
 	"\x04task\x18\x02 \x01(\x0e2\x19.pomona.v1.EvaluationTaskR\x04task\x12\x19\n" +
 	"\bmax_loss\x18\x03 \x01(\x01R\amaxLoss\x12&\n" +
-	"\x0fscore_bin_count\x18\x04 \x01(\rR\rscoreBinCount\"6\n" +
+	"\x0fscore_bin_count\x18\x04 \x01(\rR\rscoreBinCount\x12)\n" +
+	"\x10noise_multiplier\x18\x05 \x01(\x01R\x0fnoiseMultiplier\x126\n" +
+	"\vscore_scale\x18\x06 \x01(\x0e2\x15.pomona.v1.ScoreScaleR\n" +
+	"scoreScale\x124\n" +
+	"\bgroup_by\x18\a \x03(\v2\x19.pomona.v1.GroupAttributeR\agroupBy\"F\n" +
+	"\x0eGroupAttribute\x12\x1c\n" +
+	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\"6\n" +
 	"\n" +
 	"TensorSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -2162,7 +2323,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\"F\n" +
 	"\x14ListAttemptsResponse\x12.\n" +
-	"\battempts\x18\x01 \x03(\v2\x12.pomona.v1.OutcomeR\battempts\"\x9c\x02\n" +
+	"\battempts\x18\x01 \x03(\v2\x12.pomona.v1.OutcomeR\battempts\"\xd8\x02\n" +
 	"\x0fGetModelRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x1d\n" +
 	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x88\x01\x01\x12#\n" +
@@ -2170,15 +2331,17 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x17include_optimizer_state\x18\x04 \x01(\bR\x15includeOptimizerState\x12+\n" +
 	"\x11include_survivors\x18\x05 \x01(\bR\x10includeSurvivors\x12!\n" +
 	"\foffset_bytes\x18\x06 \x01(\x04R\voffsetBytes\x12\x1b\n" +
-	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytesB\n" +
+	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytes\x12:\n" +
+	"\x19include_evaluation_report\x18\b \x01(\bR\x17includeEvaluationReportB\n" +
 	"\n" +
-	"\b_version\"\xda\x01\n" +
+	"\b_version\"\xa4\x02\n" +
 	"\x10GetModelResponse\x12-\n" +
 	"\x05model\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12'\n" +
 	"\x0foptimizer_state\x18\x03 \x01(\fR\x0eoptimizerState\x12\x1c\n" +
 	"\tsurvivors\x18\x04 \x03(\tR\tsurvivors\x126\n" +
-	"\x17earlier_survivor_hashes\x18\x05 \x03(\x06R\x15earlierSurvivorHashes\")\n" +
+	"\x17earlier_survivor_hashes\x18\x05 \x03(\x06R\x15earlierSurvivorHashes\x12H\n" +
+	"\x11evaluation_report\x18\x06 \x01(\v2\x1b.pomona.v1.EvaluationReportR\x10evaluationReport\")\n" +
 	"\x11ListModelsRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\"E\n" +
 	"\x12ListModelsResponse\x12/\n" +
@@ -2189,7 +2352,12 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\"\x12\n" +
-	"\x10PinModelResponse*\x8d\x01\n" +
+	"\x10PinModelResponse*]\n" +
+	"\n" +
+	"ScoreScale\x12\x1b\n" +
+	"\x17SCORE_SCALE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11SCORE_SCALE_LOGIT\x10\x01\x12\x1b\n" +
+	"\x17SCORE_SCALE_PROBABILITY\x10\x02*\x8d\x01\n" +
 	"\x0eEvaluationTask\x12\x1f\n" +
 	"\x1bEVALUATION_TASK_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EVALUATION_TASK_BINARY\x10\x01\x12\x1e\n" +
@@ -2215,74 +2383,80 @@ func file_pomona_v1_study_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_study_proto_rawDescData
 }
 
-var file_pomona_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_pomona_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_pomona_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_pomona_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_pomona_v1_study_proto_goTypes = []any{
-	(EvaluationTask)(0),           // 0: pomona.v1.EvaluationTask
-	(StudyState)(0),               // 1: pomona.v1.StudyState
-	(*StudySpec)(nil),             // 2: pomona.v1.StudySpec
-	(*EvaluationSpec)(nil),        // 3: pomona.v1.EvaluationSpec
-	(*TensorSpec)(nil),            // 4: pomona.v1.TensorSpec
-	(*OptimizerSpec)(nil),         // 5: pomona.v1.OptimizerSpec
-	(*SGDSpec)(nil),               // 6: pomona.v1.SGDSpec
-	(*AdamSpec)(nil),              // 7: pomona.v1.AdamSpec
-	(*Study)(nil),                 // 8: pomona.v1.Study
-	(*NoiseCheck)(nil),            // 9: pomona.v1.NoiseCheck
-	(*ModelVersion)(nil),          // 10: pomona.v1.ModelVersion
-	(*CreateStudyRequest)(nil),    // 11: pomona.v1.CreateStudyRequest
-	(*CreateStudyResponse)(nil),   // 12: pomona.v1.CreateStudyResponse
-	(*GetStudyRequest)(nil),       // 13: pomona.v1.GetStudyRequest
-	(*GetStudyResponse)(nil),      // 14: pomona.v1.GetStudyResponse
-	(*ListStudiesRequest)(nil),    // 15: pomona.v1.ListStudiesRequest
-	(*StudyCursor)(nil),           // 16: pomona.v1.StudyCursor
-	(*ListStudiesResponse)(nil),   // 17: pomona.v1.ListStudiesResponse
-	(*SetStudyStateRequest)(nil),  // 18: pomona.v1.SetStudyStateRequest
-	(*SetStudyStateResponse)(nil), // 19: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsRequest)(nil),   // 20: pomona.v1.ListAttemptsRequest
-	(*ListAttemptsResponse)(nil),  // 21: pomona.v1.ListAttemptsResponse
-	(*GetModelRequest)(nil),       // 22: pomona.v1.GetModelRequest
-	(*GetModelResponse)(nil),      // 23: pomona.v1.GetModelResponse
-	(*ListModelsRequest)(nil),     // 24: pomona.v1.ListModelsRequest
-	(*ListModelsResponse)(nil),    // 25: pomona.v1.ListModelsResponse
-	(*PinModelRequest)(nil),       // 26: pomona.v1.PinModelRequest
-	(*PinModelResponse)(nil),      // 27: pomona.v1.PinModelResponse
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
-	(OutcomeState)(0),             // 30: pomona.v1.OutcomeState
-	(*Evaluation)(nil),            // 31: pomona.v1.Evaluation
-	(*Outcome)(nil),               // 32: pomona.v1.Outcome
+	(ScoreScale)(0),               // 0: pomona.v1.ScoreScale
+	(EvaluationTask)(0),           // 1: pomona.v1.EvaluationTask
+	(StudyState)(0),               // 2: pomona.v1.StudyState
+	(*StudySpec)(nil),             // 3: pomona.v1.StudySpec
+	(*EvaluationSpec)(nil),        // 4: pomona.v1.EvaluationSpec
+	(*GroupAttribute)(nil),        // 5: pomona.v1.GroupAttribute
+	(*TensorSpec)(nil),            // 6: pomona.v1.TensorSpec
+	(*OptimizerSpec)(nil),         // 7: pomona.v1.OptimizerSpec
+	(*SGDSpec)(nil),               // 8: pomona.v1.SGDSpec
+	(*AdamSpec)(nil),              // 9: pomona.v1.AdamSpec
+	(*Study)(nil),                 // 10: pomona.v1.Study
+	(*NoiseCheck)(nil),            // 11: pomona.v1.NoiseCheck
+	(*ModelVersion)(nil),          // 12: pomona.v1.ModelVersion
+	(*CreateStudyRequest)(nil),    // 13: pomona.v1.CreateStudyRequest
+	(*CreateStudyResponse)(nil),   // 14: pomona.v1.CreateStudyResponse
+	(*GetStudyRequest)(nil),       // 15: pomona.v1.GetStudyRequest
+	(*GetStudyResponse)(nil),      // 16: pomona.v1.GetStudyResponse
+	(*ListStudiesRequest)(nil),    // 17: pomona.v1.ListStudiesRequest
+	(*StudyCursor)(nil),           // 18: pomona.v1.StudyCursor
+	(*ListStudiesResponse)(nil),   // 19: pomona.v1.ListStudiesResponse
+	(*SetStudyStateRequest)(nil),  // 20: pomona.v1.SetStudyStateRequest
+	(*SetStudyStateResponse)(nil), // 21: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsRequest)(nil),   // 22: pomona.v1.ListAttemptsRequest
+	(*ListAttemptsResponse)(nil),  // 23: pomona.v1.ListAttemptsResponse
+	(*GetModelRequest)(nil),       // 24: pomona.v1.GetModelRequest
+	(*GetModelResponse)(nil),      // 25: pomona.v1.GetModelResponse
+	(*ListModelsRequest)(nil),     // 26: pomona.v1.ListModelsRequest
+	(*ListModelsResponse)(nil),    // 27: pomona.v1.ListModelsResponse
+	(*PinModelRequest)(nil),       // 28: pomona.v1.PinModelRequest
+	(*PinModelResponse)(nil),      // 29: pomona.v1.PinModelResponse
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(OutcomeState)(0),             // 32: pomona.v1.OutcomeState
+	(*Evaluation)(nil),            // 33: pomona.v1.Evaluation
+	(*Outcome)(nil),               // 34: pomona.v1.Outcome
+	(*EvaluationReport)(nil),      // 35: pomona.v1.EvaluationReport
 }
 var file_pomona_v1_study_proto_depIdxs = []int32{
-	4,  // 0: pomona.v1.StudySpec.tensors:type_name -> pomona.v1.TensorSpec
-	28, // 1: pomona.v1.StudySpec.period:type_name -> google.protobuf.Duration
-	29, // 2: pomona.v1.StudySpec.start_time:type_name -> google.protobuf.Timestamp
-	28, // 3: pomona.v1.StudySpec.join_timeout:type_name -> google.protobuf.Duration
-	28, // 4: pomona.v1.StudySpec.upload_timeout:type_name -> google.protobuf.Duration
-	5,  // 5: pomona.v1.StudySpec.optimizer:type_name -> pomona.v1.OptimizerSpec
-	3,  // 6: pomona.v1.StudySpec.evaluation:type_name -> pomona.v1.EvaluationSpec
-	0,  // 7: pomona.v1.EvaluationSpec.task:type_name -> pomona.v1.EvaluationTask
-	6,  // 8: pomona.v1.OptimizerSpec.sgd:type_name -> pomona.v1.SGDSpec
-	7,  // 9: pomona.v1.OptimizerSpec.adam:type_name -> pomona.v1.AdamSpec
-	1,  // 10: pomona.v1.Study.state:type_name -> pomona.v1.StudyState
-	30, // 11: pomona.v1.Study.undecided_state:type_name -> pomona.v1.OutcomeState
-	9,  // 12: pomona.v1.Study.noise_check:type_name -> pomona.v1.NoiseCheck
-	31, // 13: pomona.v1.ModelVersion.evaluation:type_name -> pomona.v1.Evaluation
-	2,  // 14: pomona.v1.CreateStudyRequest.spec:type_name -> pomona.v1.StudySpec
-	8,  // 15: pomona.v1.CreateStudyResponse.study:type_name -> pomona.v1.Study
-	8,  // 16: pomona.v1.GetStudyResponse.study:type_name -> pomona.v1.Study
-	16, // 17: pomona.v1.ListStudiesRequest.cursors:type_name -> pomona.v1.StudyCursor
-	8,  // 18: pomona.v1.ListStudiesResponse.studies:type_name -> pomona.v1.Study
-	16, // 19: pomona.v1.ListStudiesResponse.next_cursors:type_name -> pomona.v1.StudyCursor
-	1,  // 20: pomona.v1.SetStudyStateRequest.state:type_name -> pomona.v1.StudyState
-	8,  // 21: pomona.v1.SetStudyStateResponse.study:type_name -> pomona.v1.Study
-	32, // 22: pomona.v1.ListAttemptsResponse.attempts:type_name -> pomona.v1.Outcome
-	10, // 23: pomona.v1.GetModelResponse.model:type_name -> pomona.v1.ModelVersion
-	10, // 24: pomona.v1.ListModelsResponse.models:type_name -> pomona.v1.ModelVersion
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	6,  // 0: pomona.v1.StudySpec.tensors:type_name -> pomona.v1.TensorSpec
+	30, // 1: pomona.v1.StudySpec.period:type_name -> google.protobuf.Duration
+	31, // 2: pomona.v1.StudySpec.start_time:type_name -> google.protobuf.Timestamp
+	30, // 3: pomona.v1.StudySpec.join_timeout:type_name -> google.protobuf.Duration
+	30, // 4: pomona.v1.StudySpec.upload_timeout:type_name -> google.protobuf.Duration
+	7,  // 5: pomona.v1.StudySpec.optimizer:type_name -> pomona.v1.OptimizerSpec
+	4,  // 6: pomona.v1.StudySpec.evaluation:type_name -> pomona.v1.EvaluationSpec
+	1,  // 7: pomona.v1.EvaluationSpec.task:type_name -> pomona.v1.EvaluationTask
+	0,  // 8: pomona.v1.EvaluationSpec.score_scale:type_name -> pomona.v1.ScoreScale
+	5,  // 9: pomona.v1.EvaluationSpec.group_by:type_name -> pomona.v1.GroupAttribute
+	8,  // 10: pomona.v1.OptimizerSpec.sgd:type_name -> pomona.v1.SGDSpec
+	9,  // 11: pomona.v1.OptimizerSpec.adam:type_name -> pomona.v1.AdamSpec
+	2,  // 12: pomona.v1.Study.state:type_name -> pomona.v1.StudyState
+	32, // 13: pomona.v1.Study.undecided_state:type_name -> pomona.v1.OutcomeState
+	11, // 14: pomona.v1.Study.noise_check:type_name -> pomona.v1.NoiseCheck
+	33, // 15: pomona.v1.ModelVersion.evaluation:type_name -> pomona.v1.Evaluation
+	3,  // 16: pomona.v1.CreateStudyRequest.spec:type_name -> pomona.v1.StudySpec
+	10, // 17: pomona.v1.CreateStudyResponse.study:type_name -> pomona.v1.Study
+	10, // 18: pomona.v1.GetStudyResponse.study:type_name -> pomona.v1.Study
+	18, // 19: pomona.v1.ListStudiesRequest.cursors:type_name -> pomona.v1.StudyCursor
+	10, // 20: pomona.v1.ListStudiesResponse.studies:type_name -> pomona.v1.Study
+	18, // 21: pomona.v1.ListStudiesResponse.next_cursors:type_name -> pomona.v1.StudyCursor
+	2,  // 22: pomona.v1.SetStudyStateRequest.state:type_name -> pomona.v1.StudyState
+	10, // 23: pomona.v1.SetStudyStateResponse.study:type_name -> pomona.v1.Study
+	34, // 24: pomona.v1.ListAttemptsResponse.attempts:type_name -> pomona.v1.Outcome
+	12, // 25: pomona.v1.GetModelResponse.model:type_name -> pomona.v1.ModelVersion
+	35, // 26: pomona.v1.GetModelResponse.evaluation_report:type_name -> pomona.v1.EvaluationReport
+	12, // 27: pomona.v1.ListModelsResponse.models:type_name -> pomona.v1.ModelVersion
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_study_proto_init() }
@@ -2292,20 +2466,20 @@ func file_pomona_v1_study_proto_init() {
 	}
 	file_pomona_v1_outcome_proto_init()
 	file_pomona_v1_study_proto_msgTypes[0].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[3].OneofWrappers = []any{
+	file_pomona_v1_study_proto_msgTypes[4].OneofWrappers = []any{
 		(*OptimizerSpec_Sgd)(nil),
 		(*OptimizerSpec_Adam)(nil),
 	}
-	file_pomona_v1_study_proto_msgTypes[5].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[16].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[20].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[6].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[17].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_study_proto_rawDesc), len(file_pomona_v1_study_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   26,
+			NumEnums:      3,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

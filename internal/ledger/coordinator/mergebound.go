@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
 // This file bounds a person's spend, at the kept token's Rényi order, from the spend of the tokens.
@@ -89,7 +90,12 @@ func boundStudyOverlap(spec *pomonav1.StudySpec, spends []*pomonav1.StudySpend, 
 	if err != nil {
 		return unboundedUnits
 	}
-	return accounting.MultiplyUnits(roundUnits, totalCount-maxCount)
+	units := accounting.MultiplyUnits(roundUnits, totalCount-maxCount)
+	if evaluation.HasOwnSum(spec) {
+		// Evaluation rounds are not sampled, and any part of the amounts may be theirs.
+		units = accounting.AddUnits(units, boundPairwiseOverlap(amounts))
+	}
+	return units
 }
 
 func (protocol *Protocol) queryDecisions(

@@ -92,12 +92,11 @@ func (service *Service) setCeilingShares(ctx context.Context, spec *studyspec.Sp
 	if _, err := service.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{}); err != nil {
 		return err
 	}
-	mechanism := &pomonav1.Mechanism{NoiseMultiplier: spec.GetNoiseMultiplier(), SamplingRate: spec.GetSamplingRate()}
-	costUnits, policies, err := service.computeCosts(ctx, mechanism)
+	costs, policies, err := service.computeRoundCosts(ctx, spec)
 	if err != nil {
 		return err
 	}
-	if refusal := applyCeilings(costUnits, policies); refusal != nil {
+	if refusal := costs.checkCeilings(spec, policies); refusal != nil {
 		if _, err := service.readStudy(ctx, spec.GetName()); apierror.GetReason(err) == apierror.NotFound {
 			return refusal
 		} else if err != nil {

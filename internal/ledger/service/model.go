@@ -27,6 +27,13 @@ func (service *Service) GetModel(
 	if err != nil {
 		return nil, err
 	}
+	if request.IncludeEvaluationReport {
+		reportBytes := study.boundEvaluationReportBytes()
+		if err := cmp.Or(acquireBatchResponseBytes(ctx, int64(reportBytes)), acquireResponseBytes(ctx, reportBytes)); err != nil {
+			return nil, err
+		}
+		ctx = router.WithLargeResult(ctx)
+	}
 	if !request.MetadataOnly || request.IncludeOptimizerState || request.IncludeSurvivors {
 		if err := acquireResponseBytes(ctx, study.countRequestedBytes(request)); err != nil {
 			return nil, err

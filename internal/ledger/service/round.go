@@ -99,8 +99,7 @@ func (service *Service) openAttempt(ctx context.Context, request *pomonav1.OpenA
 	if err != nil {
 		return nil, err
 	}
-	costUnits, policies, err := service.computeCosts(ctx,
-		&pomonav1.Mechanism{NoiseMultiplier: study.GetNoiseMultiplier(), SamplingRate: study.GetSamplingRate()})
+	costs, policies, err := service.computeRoundCosts(ctx, study.Spec)
 	if err != nil {
 		return nil, err
 	}
@@ -112,12 +111,13 @@ func (service *Service) openAttempt(ctx context.Context, request *pomonav1.OpenA
 		Request: &statev1.AttemptOpening{
 			Study: request.Study, Incarnation: request.Incarnation, RequestId: request.RequestId, Slot: request.Slot,
 		},
-		CostUnits:       costUnits,
-		SpendLimitUnits: study.computeSpendLimits(policies),
-		PolicyVersion:   service.getPolicyVersion(policies),
-		TimeoutMs:       uint64(study.getAttemptTimeout().Milliseconds()),
-		Epoch:           uint64(identity.GetEpoch(now)),
-		WallTimeUnixMs:  now.UnixMilli(),
+		CostUnits:           costs.trainingUnits,
+		EvaluationCostUnits: costs.evaluationUnits,
+		SpendLimitUnits:     study.computeSpendLimits(policies),
+		PolicyVersion:       service.getPolicyVersion(policies),
+		TimeoutMs:           uint64(study.getAttemptTimeout().Milliseconds()),
+		Epoch:               uint64(identity.GetEpoch(now)),
+		WallTimeUnixMs:      now.UnixMilli(),
 	}
 	// A shard that is down now may be back when joining closes.
 	for shard := range uint32(service.layout.ShardCount) {
@@ -256,10 +256,11 @@ func hashRoundRequest(request proto.Message, vectors ...*[]byte) []byte {
 // validateRoundCommit refuses a commit that no aggregator could finish, because
 // a commit is never refunded.
 func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttemptRequest) error {
-	if length := len(request.SealedSum.GetMaskedSum()); length%4 != 0 || length <= study.countWeightBytes() {
+	parameterCount := study.GetMechanism(request.Attempt.GetRound()).ParameterCount
+	if length := len(request.SealedSum.GetMaskedSum()); length%4 != 0 || length <= 4*parameterCount {
 		return apierror.New(apierror.InvalidArgument,
-			"sealed_sum.masked_sum has %d bytes, expected 4-byte words and more of them than the study's %d parameters",
-			length, study.ParameterCount)
+			"sealed_sum.masked_sum has %d bytes, expected 4-byte words and more of them than the round's %d parameters",
+			length, parameterCount)
 	}
 	for position, survivor := range request.Survivors {
 		if survivor == "" || strings.Contains(survivor, "\n") {
@@ -318,11 +319,9 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	if _, err := study.ViewWeights(request.Weights); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "weights: %v", err)
 	}
-	if round := request.Attempt.GetRound(); evaluation.IsEvaluationRound(study.StudySpec, round) != (request.Evaluation != nil) {
-		return nil, apierror.New(
-			apierror.InvalidArgument, "evaluation must be set exactly for an evaluation round; round is %d and evaluation.interval is %d",
-			round, study.GetEvaluation().GetInterval(),
-		)
+	report, err := study.encodeEvaluationReport(request)
+	if err != nil {
+		return nil, err
 	}
 	weightsHash := sha256.Sum256(request.Weights)
 	requestDigest := hashRoundRequest(request, &request.Weights, &request.OptimizerState)
@@ -340,6 +339,9 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 		NoiseCheck:      copyNoiseCheck(request.NoiseCheck),
 		RejectionReason: request.RejectionReason,
 		RejectionDetail: request.RejectionDetail,
+	}
+	if report != nil {
+		release.EvaluationReport = staging.AddBlob(report)
 	}
 	result, err := service.coordinator.ProposeStaged(ctx, study.group, &staging,
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_ReleaseModel{ReleaseModel: release}})

@@ -13,6 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
@@ -99,6 +100,9 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 		InitialWeights:       staging.AddBlob(request.InitialWeights),
 		AllowNoisyRounds:     request.AllowNoisyRounds,
 		InitialWeightsSha256: spec.GetInitialWeightsSha256(),
+	}
+	if evaluation.HasOwnSum(spec.StudySpec) {
+		create.EvaluationInterval = spec.GetEvaluation().GetInterval()
 	}
 	if err := service.setCeilingShares(ctx, spec, create); err != nil {
 		return nil, err

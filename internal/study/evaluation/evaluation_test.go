@@ -2,212 +2,221 @@ package evaluation
 
 import (
 	"math"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-const testParameterCount = 40
-
-func newSpec(settings *pomonav1.EvaluationSpec, parameterCount int) *pomonav1.StudySpec {
-	spec := &pomonav1.StudySpec{RoundCount: 10, ClipNorm: 3, Evaluation: settings}
-	ApplyDefaults(spec, parameterCount)
+func newSpec(settings *pomonav1.EvaluationSpec) *pomonav1.StudySpec {
+	spec := &pomonav1.StudySpec{RoundCount: 10, ClipNorm: 3, NoiseMultiplier: 5, FormatVersion: FormatVersion, Evaluation: settings}
+	ApplyDefaults(spec, 1)
 	return spec
 }
 
-func evaluatePatients(spec *pomonav1.StudySpec, patients ...[]Row) *pomonav1.Evaluation {
-	sum, vector := quantization.Sum{Gradient: make([]float64, testParameterCount)}, make([]float32, testParameterCount)
-	for _, rows := range patients {
-		EncodePatient(vector, spec, rows)
-		for coordinate, value := range vector {
-			sum.Gradient[coordinate] += float64(value)
+func listTestAttributes() []*pomonav1.GroupAttribute {
+	return []*pomonav1.GroupAttribute{{Attribute: "sex", Values: []string{"F", "M"}}, {Attribute: "age", Values: []string{"old"}}}
+}
+
+// weightedPatient stands for count equal patients.
+type weightedPatient struct {
+	Patient
+	count float64
+}
+
+func evaluateWithoutNoise(spec *pomonav1.StudySpec, patients []weightedPatient) []*pomonav1.EvaluationGroup {
+	encoder, sum := NewEncoder(spec), quantization.Sum{Gradient: make([]float64, CountCoordinates(spec.Evaluation))}
+	for _, patient := range patients {
+		for coordinate, value := range encoder.EncodePatient(patient.Patient) {
+			sum.Gradient[coordinate] += patient.count * float64(value)
 		}
 	}
-	return DecodeMetrics(spec, sum)
+	_, report := DecodeSum(spec, sum)
+	return report.Groups
 }
 
-func expectNear(t *testing.T, name string, actual, expected float64) {
-	t.Helper()
-	if !(math.Abs(actual-expected) < 1e-6) {
-		t.Errorf("%s is %v, expected %v", name, actual, expected)
+func TestFiguresWeighEachPatientOnce(t *testing.T) {
+	female, male := map[string]string{"sex": "F"}, map[string]string{"sex": "M", "age": "young"}
+	groups := evaluateWithoutNoise(newSpec(&pomonav1.EvaluationSpec{GroupBy: listTestAttributes()}), []weightedPatient{
+		{Patient{[]Row{{Loss: -1, Label: 0, Prediction: 0.1}}, new(3.0), female}, 1},
+		{Patient{[]Row{{Loss: 100, Label: 0, Prediction: 0.7}}, new(3.1), male}, 1},
+		{Patient{[]Row{{Loss: -5, Label: 1, Prediction: 1}, {Loss: 7, Label: 1, Prediction: 0.3}}, new(math.NaN()), female}, 1},
+		{Patient{[]Row{{Loss: 0.5, Label: 1, Prediction: 0.7}}, nil, nil}, 1},
+		{Patient{nil, new(0.0), female}, 1},
+	})
+	all := groups[0].Figures
+	expectNear(t, "patient_count", all.PatientCount.Value, 4)
+	expectNear(t, "loss", all.Loss.Value, (-1+defaultMaxLoss+1+0.5)/4)
+	expectNear(t, "clamped_loss_fraction", all.ClampedLossFraction.Value, 0.25)
+	expectNear(t, "accuracy", all.Accuracy.Value, (1+0+0.5+1)/4)
+	expectNear(t, "auroc", all.Auroc.Value, (1.5+1.5)/4)
+	expectNear(t, "observed_risk", all.ObservedRisk.Value, 0.5)
+	expectNear(t, "predicted_risk", all.PredictedRisk.Value, (0.1+0.7+0.65+0.7)/4)
+	expectNear(t, "calibration", all.Calibration.Value, (0.1+0.7+0.65+0.7)/2)
+	expectNear(t, "clipped_fraction", all.ClippedFraction.Value, 1.0/3)
+	expectNear(t, "the last bin of label 1", float64(groups[0].PositiveCounts[defaultScoreBinCount-1]), 0.5)
+
+	for index, expected := range []struct {
+		name        string
+		count, loss float64
+	}{{"age=old", 0, 0}, {"sex=F", 2, 0}, {"sex=M", 1, defaultMaxLoss}} {
+		group := groups[1+index]
+		if name := group.Attribute + "=" + group.Value; name != expected.name {
+			t.Errorf("group %d is %s, expected %s", 1+index, name, expected.name)
+		}
+		expectNear(t, "patient_count of "+expected.name, group.Figures.PatientCount.Value, expected.count)
+		expectNear(t, "loss of "+expected.name, group.Figures.Loss.Value, expected.loss)
 	}
 }
 
-func TestBinaryMetricsWeighEachPatientOnce(t *testing.T) {
-	metrics := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{}, testParameterCount),
-		[]Row{{Loss: 1, Label: 0, Prediction: 0.1}},
-		[]Row{{Loss: 100, Label: 0, Prediction: 0.7}},
-		[]Row{{Loss: 0, Label: 1, Prediction: 1}, {Loss: 2, Label: 1, Prediction: 0.3}},
-		[]Row{{Loss: 0.5, Label: 1, Prediction: 0.7}},
-	)
-	expectNear(t, "patient_count", metrics.GetPatientCount(), 4)
-	expectNear(t, "loss", metrics.GetLoss(), (1+DefaultMaxLoss+1+0.5)/4)
-	expectNear(t, "accuracy", metrics.GetAccuracy(), (1+0+0.5+1)/4)
-	expectNear(t, "auroc", metrics.GetAuroc(), (1.5+1.5)/4)
+func TestNegativeLossIsReleased(t *testing.T) {
+	spec := newSpec(&pomonav1.EvaluationSpec{Task: regressionTask})
+	for loss, expected := range map[float32][2]float64{-2.5: {-2.5, 0}, -100: {-defaultMaxLoss, 1}, float32(math.Inf(-1)): {-defaultMaxLoss, 1}} {
+		figures := evaluateWithoutNoise(spec, []weightedPatient{{Patient{Rows: []Row{{Loss: loss}}}, 1}})[0].Figures
+		expectNear(t, "loss", figures.Loss.Value, expected[0])
+		expectNear(t, "clamped_loss_fraction", figures.ClampedLossFraction.Value, expected[1])
+		if figures.Accuracy != nil || figures.Auroc != nil || figures.Calibration != nil {
+			t.Errorf("figures are %v, expected none of a classification", figures)
+		}
+	}
 }
 
-// evaluateLogisticModel evaluates a model of a normal feature, whose logits are logitScale times the true ones.
-func evaluateLogisticModel(binCount uint32, weight, bias, logitScale float64) (auroc *float64, unbinnedAUROC float64) {
-	spec := newSpec(&pomonav1.EvaluationSpec{ScoreBinCount: binCount}, math.MaxInt32)
-	vector := make([]float32, CountCoordinates(spec.Evaluation))
-	sum := quantization.Sum{Gradient: make([]float64, len(vector))}
+// evaluateNormalFeature evaluates a model of a normal feature, whose logits are logitScale times the true ones.
+func evaluateNormalFeature(spec *pomonav1.StudySpec, weight, bias, logitScale float64) (auroc *pomonav1.Estimate, unbinnedAUROC float64) {
+	var patients []weightedPatient
 	var negativeCount, positiveCount, orderedPairCount float64
 	for feature := -5.0; feature < 5; feature += 0.01 {
 		logit, patientCount := weight*feature+bias, 1e6*math.Exp(-feature*feature/2)
 		negatives, positives := patientCount/(1+math.Exp(logit)), patientCount/(1+math.Exp(-logit))
 		for label, count := range []float64{negatives, positives} {
-			EncodePatient(vector, spec, []Row{{Label: float32(label), Prediction: float32(1 / (1 + math.Exp(-logitScale*logit)))}})
-			for coordinate, value := range vector {
-				sum.Gradient[coordinate] += count * float64(value)
-			}
+			row := Row{Label: float32(label), Prediction: float32(1 / (1 + math.Exp(-logitScale*logit)))}
+			patients = append(patients, weightedPatient{Patient{Rows: []Row{row}}, count})
 		}
 		orderedPairCount += positives * (negativeCount + negatives/2)
 		negativeCount, positiveCount = negativeCount+negatives, positiveCount+positives
 	}
-	return DecodeMetrics(spec, sum).Auroc, orderedPairCount / (negativeCount * positiveCount)
+	return evaluateWithoutNoise(spec, patients)[0].Figures.Auroc, orderedPairCount / (negativeCount * positiveCount)
 }
 
-func TestAUROCIsOmittedIfTheBinsDistortIt(t *testing.T) {
-	for _, weight := range []float64{0.1, 0.3, 0.5, 1, 2, 3} {
-		for bias := -8.0; bias <= 8; bias += 0.5 {
-			for _, logitScale := range []float64{0.01, 0.3, 1, 3} {
-				auroc, expected := evaluateLogisticModel(0, weight, bias, logitScale)
-				if auroc != nil && math.Abs(*auroc-expected) > 0.05 {
-					t.Errorf("weight %v, bias %v, logitScale %v: auroc is %.3f, expected %.3f", weight, bias, logitScale, *auroc, expected)
-				}
-				if auroc == nil && logitScale == 1 && weight >= 0.3 && math.Abs(bias) <= 2 {
-					t.Errorf("weight %v, bias %v: auroc is unset for a calibrated model of a common outcome", weight, bias)
+func TestDefaultBinsGiveTheAUROCOfARareOutcome(t *testing.T) {
+	// The prevalences are 1% and 0.1%.
+	for _, bias := range []float64{-5.1, -7.4} {
+		auroc, expected := evaluateNormalFeature(newSpec(&pomonav1.EvaluationSpec{}), 1, bias, 1)
+		if math.Abs(auroc.Value-expected) > 0.001 || auroc.Upper-auroc.Lower > 0.03 {
+			t.Errorf("bias %v: auroc is %v, expected %.4f with a narrow interval", bias, auroc, expected)
+		}
+	}
+}
+
+func TestAUROCIntervalCoversTheErrorOfTheBins(t *testing.T) {
+	for _, settings := range []*pomonav1.EvaluationSpec{{}, {ScoreBinCount: 16}, {ScoreBinCount: 16, ScoreScale: probabilityScale}} {
+		for _, weight := range []float64{0.1, 0.5, 1, 3} {
+			for _, bias := range []float64{-12, -8, -5, -2, 0, 4} {
+				for _, logitScale := range []float64{0.01, 0.3, 1, 3} {
+					// The tolerance is for the float32 coordinates.
+					auroc, expected := evaluateNormalFeature(newSpec(settings), weight, bias, logitScale)
+					if expected < auroc.Lower-1e-4 || expected > auroc.Upper+1e-4 {
+						t.Errorf("%v, weight %v, bias %v, logitScale %v: auroc is %v, expected %.4f", settings, weight, bias, logitScale, auroc, expected)
+					}
 				}
 			}
 		}
 	}
-	if auroc, expected := evaluateLogisticModel(256, 1, -5.1, 1); auroc == nil || math.Abs(*auroc-expected) > 0.01 {
-		t.Errorf("auroc of a rare outcome with 256 bins is unset or differs from %.3f", expected)
-	}
 }
 
-// This test shows an open bug, and is expected to fail: the first bin has nearly all predictions of an outcome of 1%.
-func TestDefaultBinsGiveTheAUROCOfARareOutcome(t *testing.T) {
-	if auroc, _ := evaluateLogisticModel(0, 1, -5.1, 1); auroc != nil {
-		t.Fatalf("auroc is %.3f: if that is right, make this the expected result and delete the known issue", *auroc)
+func drawSpec(t *rapid.T) *pomonav1.StudySpec {
+	settings := &pomonav1.EvaluationSpec{
+		Task:    rapid.SampledFrom([]pomonav1.EvaluationTask{binaryTask, multiclassTask, regressionTask}).Draw(t, "task"),
+		GroupBy: listTestAttributes()[:rapid.IntRange(0, 2).Draw(t, "attributeCount")],
 	}
-	t.Skip("expected failure: auroc is unset")
+	if settings.Task == binaryTask {
+		settings.ScoreBinCount = 2 * rapid.Uint32Range(1, 40).Draw(t, "pairCount")
+	}
+	return newSpec(settings)
 }
 
-func TestOtherTasksOmitMetrics(t *testing.T) {
-	patients := [][]Row{{{Loss: 1, Label: 2, Prediction: 2}}, {{Loss: 2, Label: 2, Prediction: 0}}}
-	multiclass := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{Task: multiclassTask}, testParameterCount), patients...)
-	expectNear(t, "accuracy", multiclass.GetAccuracy(), 0.5)
-	regression := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{Task: regressionTask}, testParameterCount), patients...)
-	expectNear(t, "loss", regression.GetLoss(), 1.5)
-	oneLabel := evaluatePatients(newSpec(&pomonav1.EvaluationSpec{}, testParameterCount), []Row{{Label: 1}})
-	if multiclass.Auroc != nil || regression.Auroc != nil || regression.Accuracy != nil || oneLabel.Auroc != nil {
-		t.Errorf("metrics are %v, %v and %v, expected no auroc, and no accuracy for regression", multiclass, regression, oneLabel)
-	}
-}
-
-func TestAnyRowsStayWithinClipNorm(t *testing.T) {
+// The agent would clip a longer vector, which would bias the figures.
+func TestAnyPatientStaysWithinClipNorm(t *testing.T) {
 	value := rapid.OneOf(rapid.Float32(),
 		rapid.SampledFrom([]float32{0, 1, float32(math.NaN()), float32(math.Inf(1)), float32(math.Inf(-1))}))
 	row := rapid.Custom(func(t *rapid.T) Row {
 		return Row{value.Draw(t, "loss"), value.Draw(t, "label"), value.Draw(t, "prediction")}
 	})
+	groups := rapid.MapOf(rapid.SampledFrom([]string{"sex", "age", "site"}), rapid.SampledFrom([]string{"F", "M", "old", ""}))
 	rapid.Check(t, func(t *rapid.T) {
-		task := rapid.SampledFrom([]pomonav1.EvaluationTask{binaryTask, multiclassTask, regressionTask}).Draw(t, "task")
-		spec, vector := newSpec(&pomonav1.EvaluationSpec{Task: task}, testParameterCount), make([]float32, testParameterCount)
-		EncodePatient(vector, spec, rapid.SliceOf(row).Draw(t, "rows"))
+		patient := Patient{rapid.SliceOf(row).Draw(t, "rows"), new(float64(value.Draw(t, "norm"))), groups.Draw(t, "groups")}
 		norm := 0.0
-		for _, value := range vector {
+		for _, value := range NewEncoder(drawSpec(t)).EncodePatient(patient) {
 			norm = math.Hypot(norm, float64(value))
 		}
-		if !(norm <= spec.ClipNorm*(1+1e-6)) {
-			t.Fatalf("norm is %v, expected at most clip_norm %v", norm, spec.ClipNorm)
+		if !(norm <= ClipNorm+1e-6) {
+			t.Fatalf("norm is %v, expected at most %v", norm, ClipNorm)
 		}
 	})
 }
 
-func TestAnySumDecodesWithinRange(t *testing.T) {
-	spec := newSpec(&pomonav1.EvaluationSpec{}, testParameterCount)
+func TestAnySumGivesOrderedIntervals(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		gradient := rapid.SliceOfN(rapid.Float64Range(-1e9, 1e9), testParameterCount, testParameterCount).Draw(t, "gradient")
-		metrics := DecodeMetrics(spec, quantization.Sum{Gradient: gradient})
-		for _, value := range []float64{metrics.GetLoss() / DefaultMaxLoss, metrics.GetAccuracy(), metrics.GetAuroc(), 1 / metrics.GetPatientCount()} {
-			if !(value >= 0 && value <= 1) {
-				t.Fatalf("metrics are %v, expected each within its range", metrics)
+		spec := drawSpec(t)
+		length := CountCoordinates(spec.Evaluation)
+		sum := quantization.Sum{Gradient: rapid.SliceOfN(rapid.Float64Range(-1e9, 1e9), length, length).Draw(t, "sum")}
+		_, report := DecodeSum(spec, sum)
+		for _, group := range report.Groups {
+			for _, figure := range ListFigures(group.Figures) {
+				if !(figure.Lower <= figure.Value && figure.Value <= figure.Upper) || math.IsInf(figure.Value, 0) {
+					t.Fatalf("%s is %v, expected a finite value within its interval", figure.Name, figure.Estimate)
+				}
 			}
 		}
 	})
+}
+
+func TestDefaultNoiseSpendsAFifthOfTheStudy(t *testing.T) {
+	for _, testCase := range []struct {
+		roundCount, interval            uint64
+		samplingRate, expectedCostRatio float64
+	}{{41, 41, 1, 10}, {82, 41, 1, 10}, {41, 41, 0.01, 10}, {10, 2, 1, 1}, {10, 1, 1, 1}} {
+		spec := &pomonav1.StudySpec{
+			RoundCount: testCase.roundCount, NoiseMultiplier: 2, SamplingRate: testCase.samplingRate,
+			FormatVersion: FormatVersion, Evaluation: &pomonav1.EvaluationSpec{Interval: testCase.interval},
+		}
+		ApplyDefaults(spec, 1)
+		ratio := testutil.Must(accounting.ComputeCost(spec.Evaluation.NoiseMultiplier, 1, 2)) /
+			testutil.Must(accounting.ComputeCost(2, testCase.samplingRate, 2))
+		if math.Abs(ratio/testCase.expectedCostRatio-1) > 1e-3 {
+			t.Errorf("%+v: an evaluation costs %v training rounds", testCase, ratio)
+		}
+	}
 }
 
 func TestValidateSpec(t *testing.T) {
-	for _, testCase := range []struct {
-		settings       *pomonav1.EvaluationSpec
-		parameterCount int
-		expectedError  string
-	}{
-		{&pomonav1.EvaluationSpec{}, 7, ""},
-		{&pomonav1.EvaluationSpec{}, 6, "at least 7 parameters"},
-		{&pomonav1.EvaluationSpec{Task: regressionTask}, 3, ""},
-		{&pomonav1.EvaluationSpec{Interval: 11}, 100, "evaluation.interval is 11"},
-		{&pomonav1.EvaluationSpec{Task: 9}, 100, "evaluation.task is 9"},
-		{&pomonav1.EvaluationSpec{MaxLoss: math.NaN()}, 100, "evaluation.max_loss is NaN"},
-		{&pomonav1.EvaluationSpec{ScoreBinCount: 1}, 100, "evaluation.score_bin_count is 1"},
-		{&pomonav1.EvaluationSpec{Task: multiclassTask, ScoreBinCount: 4}, 100, "only to the binary task"},
+	groupBy := func(attribute string, values ...string) *pomonav1.EvaluationSpec {
+		return &pomonav1.EvaluationSpec{GroupBy: append(listTestAttributes(), &pomonav1.GroupAttribute{Attribute: attribute, Values: values})}
+	}
+	for expectedError, settings := range map[string]*pomonav1.EvaluationSpec{
+		"":                                  groupBy("site", "north"),
+		"expected an even number":           {ScoreBinCount: 3},
+		"score_scale is logit, but applies": {Task: multiclassTask, ScoreScale: logitScale},
+		"score_scale is 9":                  {ScoreScale: 9},
+		"evaluation.noise_multiplier is -1": {NoiseMultiplier: -1},
+		"distinct attributes":               groupBy("sex", "X"),
+		"at least one":                      groupBy("site"),
+		"printable text":                    groupBy("site", "a\nb"),
+		"more than 64 values":               groupBy("site", make([]string, MaxGroupCount)...),
 	} {
-		err := ValidateSpec(newSpec(testCase.settings, testCase.parameterCount), testCase.parameterCount)
-		if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
-			t.Errorf("settings %v: error is %v, expected %q", testCase.settings, err, testCase.expectedError)
+		// One parameter suffices for any evaluation.
+		err := ValidateSpec(newSpec(settings), 1)
+		if (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("settings %v: error is %v, expected %q", settings, err, expectedError)
 		}
 	}
-}
-
-func TestNoiseIsTheDeviationOfTheNoisierMetric(t *testing.T) {
-	const patientCount, sampleCount = 1000, 10_000
-	spec := newSpec(&pomonav1.EvaluationSpec{Task: multiclassTask}, testParameterCount)
-	random := rand.New(rand.NewPCG(1, 1))
-	for _, exact := range []struct{ lossFraction, accuracy float64 }{{0.5, 0.5}, {0.5, 0.95}, {0.05, 0.6}} {
-		var lossVariance, accuracyVariance, meanNoise float64
-		for range sampleCount {
-			sum := quantization.Sum{CountStandardDeviation: 8}
-			for _, value := range []float64{1, 2*exact.lossFraction - 1, 2*exact.accuracy - 1} {
-				sum.Gradient = append(sum.Gradient, spec.ClipNorm*(value*patientCount/2+sum.GetCoordinateDeviation()*random.NormFloat64()))
-			}
-			metrics := DecodeMetrics(spec, sum)
-			lossError, accuracyError := metrics.Loss/DefaultMaxLoss-exact.lossFraction, metrics.GetAccuracy()-exact.accuracy
-			lossVariance += lossError * lossError / sampleCount
-			accuracyVariance += accuracyError * accuracyError / sampleCount
-			meanNoise += metrics.Noise / sampleCount
-		}
-		if deviation := math.Sqrt(max(lossVariance, accuracyVariance)); math.Abs(meanNoise/deviation-1) > 0.03 {
-			t.Errorf("%+v: noise is %v, expected %v", exact, meanNoise, deviation)
-		}
-	}
-}
-
-func TestAUROCIsOmittedIfALabelsCountIsMostlyNoise(t *testing.T) {
-	spec := newSpec(&pomonav1.EvaluationSpec{}, testParameterCount)
-	spec.ClipNorm, spec.NoiseMultiplier, spec.ClientCount = 2, 8, 4
-	generator := rand.New(rand.NewPCG(1, 2))
-	for positiveCount, expectedCount := range map[float64]int{24: 0, 1000: 200} {
-		releasedCount := 0
-		for range 200 {
-			sum := quantization.Sum{Gradient: make([]float64, testParameterCount)}
-			for coordinate := range sum.Gradient {
-				sum.Gradient[coordinate] = 19 * generator.NormFloat64()
-			}
-			sum.Gradient[firstBinCoordinate] += 4000
-			sum.Gradient[firstBinCoordinate+DefaultScoreBinCount+1] += positiveCount
-			if DecodeMetrics(spec, sum).Auroc != nil {
-				releasedCount++
-			}
-		}
-		if releasedCount != expectedCount {
-			t.Errorf("%v positives: %d rounds have an auroc, expected %d", positiveCount, releasedCount, expectedCount)
-		}
+	spec := newFirstFormatSpec(&pomonav1.EvaluationSpec{NoiseMultiplier: 1}, testParameterCount)
+	if err := ValidateSpec(spec, testParameterCount); err == nil || !strings.Contains(err.Error(), "require format_version 2") {
+		t.Errorf("error is %v, expected a refusal of a setting that format_version 1 would ignore", err)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 // Defaults that a study file adds to those of package studyspec.
 const (
-	DefaultClipNorm      = 1
 	DefaultMaxCohortSize = 100_000
 	DefaultLearningRate  = 0.1
 )
@@ -45,7 +44,7 @@ func bindSettings(spec *pomonav1.StudySpec, algorithm *string) []binding {
 		{"round_count", &spec.RoundCount, required},
 		{"client_count", &spec.ClientCount, required},
 		{"noise_multiplier", &spec.NoiseMultiplier, nonzero},
-		{"clip_norm", &spec.ClipNorm, optional},
+		{"clip_norm", &spec.ClipNorm, required},
 		{"sampling_rate", &spec.SamplingRate, nonzero},
 		{"max_allowance_share", &spec.MaxAllowanceShare, nonzero},
 		{"max_cohort_size", &spec.MaxCohortSize, optional},
@@ -72,12 +71,15 @@ func bindSettings(spec *pomonav1.StudySpec, algorithm *string) []binding {
 			binding{"evaluation.interval", &evaluation.Interval, nonzero},
 			binding{"evaluation.task", &evaluation.Task, optional},
 			binding{"evaluation.max_loss", &evaluation.MaxLoss, nonzero},
-			binding{"evaluation.score_bin_count", &evaluation.ScoreBinCount, optional})
+			binding{"evaluation.score_bin_count", &evaluation.ScoreBinCount, optional},
+			binding{"evaluation.score_scale", &evaluation.ScoreScale, optional},
+			binding{"evaluation.noise_multiplier", (*optionalNumber)(&evaluation.NoiseMultiplier), nonzero},
+			binding{"evaluation.group_by", &evaluation.GroupBy, optional})
 	}
 	return bindings
 }
 
-// Setting is one key of a study file, with a string or a number.
+// Setting is one key of a study file, with a string, a number or [GroupValues].
 type Setting struct {
 	// Key is dotted for the keys of a table, as in "optimizer.momentum".
 	Key   string

@@ -99,14 +99,15 @@ func (file *File) BuildSpec() (*studyspec.Spec, error) {
 	return spec, nil
 }
 
-var wordPattern = regexp.MustCompile(`\w+`)
+var wordPattern = regexp.MustCompile(`\w+(\.\w+)?`)
 
 // addLine prefixes a validation error with the line of the first key that it names and the file sets.
 func (file *File) addLine(err error) error {
 	for _, word := range wordPattern.FindAllString(err.Error(), -1) {
-		if line := cmp.Or(file.linesByKey[word], file.linesByKey[optimizerTable+"."+word],
-			file.linesByKey[evaluationTable+"."+word]); line != 0 && word != optimizerTable &&
-			word != evaluationTable {
+		_, name := splitKey(word)
+		line := cmp.Or(file.linesByKey[word], file.linesByKey[name],
+			file.linesByKey[optimizerTable+"."+name], file.linesByKey[evaluationTable+"."+name])
+		if line != 0 && word != optimizerTable && word != evaluationTable {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
@@ -124,7 +125,6 @@ func parseDocument(document []byte) (*File, error) {
 		return nil, err
 	}
 	file := &File{linesByKey: indexKeyLines(document), Settings: &pomonav1.StudySpec{
-		ClipNorm:          DefaultClipNorm,
 		MaxCohortSize:     DefaultMaxCohortSize,
 		MaxAllowanceShare: studyspec.DefaultMaxAllowanceShare,
 		Optimizer:         &pomonav1.OptimizerSpec{LearningRate: DefaultLearningRate},
@@ -153,6 +153,7 @@ func parseDocument(document []byte) (*File, error) {
 	if err := file.assignValues(values); err != nil {
 		return nil, err
 	}
+	studyspec.SelectFormatVersion(file.Settings)
 	if file.Settings.GetPeriod().AsDuration() == 0 {
 		file.Settings.Period = nil
 	}
@@ -198,6 +199,10 @@ func (file *File) assignValues(values map[string]any) error {
 			missingKeys = append(missingKeys, bound.key)
 		}
 	}
+	if slices.Equal(missingKeys, []string{"clip_norm"}) {
+		return errors.New("clip_norm is missing: state the L2 bound on one patient's gradient. " +
+			"A bound below most gradients biases the model, and an evaluation shows the fraction that is clipped")
+	}
 	if len(missingKeys) > 0 {
 		return errors.New("required keys are missing: " + strings.Join(missingKeys, ", "))
 	}
@@ -215,6 +220,8 @@ func suggestKey(key string, bindings []binding, algorithm string) string {
 	for _, bound := range bindings {
 		boundTable, name := splitKey(bound.key)
 		switch isSimilar := normalizeKey(bound.key) == normalizeKey(key); {
+		case isSimilar && boundTable != table && hasKey(bindings, table+"."+name):
+			// Both tables have the name, and a later binding suggests the key's own.
 		case isSimilar && boundTable != "":
 			return fmt.Sprintf("write %s below [%s]", name, boundTable)
 		case isSimilar && table != "":
@@ -232,6 +239,10 @@ func suggestKey(key string, bindings []binding, algorithm string) string {
 		names = append(names, "[optimizer]", "[evaluation]")
 	}
 	return "expected one of " + strings.Join(names, ", ")
+}
+
+func hasKey(bindings []binding, key string) bool {
+	return slices.ContainsFunc(bindings, func(bound binding) bool { return bound.key == key })
 }
 
 // splitKey returns an empty table for a key outside the tables.

@@ -12,12 +12,14 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
-const minimalFile = `name = "heart"
+const fileWithoutClipNorm = `name = "heart"
 initial_weights = "weights/initial.safetensors"
 round_count = 20
 client_count = 4
 noise_multiplier = 30
 `
+
+const minimalFile = fileWithoutClipNorm + "clip_norm = 1\n"
 
 func newTestModel(t testing.TB) *model.Model {
 	weights, err := model.New([]model.Tensor{{Name: "weight", Shape: []int{1, 13}}, {Name: "bias", Shape: []int{1}}})
@@ -81,10 +83,11 @@ func TestEquivalentFilesHaveOneHash(t *testing.T) {
 
 func TestEverySettingIsRead(t *testing.T) {
 	for key, value := range map[string]any{
-		"clip_norm": 2.5, "sampling_rate": 0.5, "max_allowance_share": 1.0, "max_cohort_size": 900, "max_dropout": 0.0,
+		"sampling_rate": 0.5, "max_allowance_share": 1.0, "max_cohort_size": 900, "max_dropout": 0.0,
 		"period": "1m0s", "start_time": "2030-01-31T09:00:00Z", "join_timeout": "1s", "upload_timeout": "5s", "retained_version_count": 7,
 		"optimizer.learning_rate": 2.0, "optimizer.divisor": 100.0, "optimizer.beta1": 0.0, "optimizer.beta2": 0.5, "optimizer.epsilon": 0.25,
 		"evaluation.interval": 5, "evaluation.task": "multiclass", "evaluation.max_loss": 2.5, "evaluation.score_bin_count": 4,
+		"evaluation.score_scale": "probability", "evaluation.noise_multiplier": 2.5,
 	} {
 		spec := requireSpec(t, fmt.Sprintf("%soptimizer.algorithm = \"adam\"\n%s = %#v\n", minimalFile, key, value))
 		if settings := fmt.Sprint(ListSettings(spec.StudySpec)); !strings.Contains(settings, fmt.Sprint(Setting{key, value})) {
@@ -93,8 +96,20 @@ func TestEverySettingIsRead(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEvaluationNeedsTheNewFormat(t *testing.T) {
+	if version := requireSpec(t, minimalFile).GetFormatVersion(); version != 0 {
+		t.Errorf("format_version is %d without an evaluation, expected 0, which earlier agents accept", version)
+	}
+	spec := requireSpec(t, minimalFile+"[evaluation.group_by]\nsex = [\"F\", \"M\"]\nage = [\"old\"]\n")
+	const expected = `{evaluation.interval 20} {evaluation.task binary} {evaluation.max_loss 4} {evaluation.score_bin_count 512} ` +
+		`{evaluation.score_scale logit} {evaluation.noise_multiplier 13.76} {evaluation.group_by { "age" = ["old"], "sex" = ["F", "M"] }}]`
+	if settings := fmt.Sprint(ListSettings(spec.StudySpec)); !strings.HasSuffix(settings, expected) || spec.GetFormatVersion() != 2 {
+		t.Errorf("format_version %d, settings %s; expected 2, and the suffix %s", spec.GetFormatVersion(), settings, expected)
+	}
+}
+
 func TestZeroMaxDropoutAllowsNoDropout(t *testing.T) {
-	parameters, err := quantization.DeriveParameters(requireSpec(t, minimalFile+"max_dropout = 0\n").GetEncodingSettings(), 20_000, 1)
+	parameters, err := quantization.DeriveParameters(requireSpec(t, minimalFile+"max_dropout = 0\n").GetTrainingMechanism().Settings, 20_000, 1)
 	if err != nil || parameters.MinHonestSurvivors != 19_999 {
 		t.Errorf("MinHonestSurvivors %d, error %v; expected 19999", parameters.MinHonestSurvivors, err)
 	}
@@ -103,7 +118,8 @@ func TestZeroMaxDropoutAllowsNoDropout(t *testing.T) {
 func TestInvalidFilesNameTheLineKeyAndValue(t *testing.T) {
 	replaceText := func(old, replacement string) string { return strings.Replace(minimalFile, old, replacement, 1) }
 	for _, testCase := range []struct{ text, expected string }{
-		{"", "required keys are missing: name, round_count, client_count, initial_weights"},
+		{"", "required keys are missing: name, round_count, client_count, clip_norm, initial_weights"},
+		{fileWithoutClipNorm, "clip_norm is missing"},
 		{replaceText("noise_multiplier = 30", ""), "noise_multiplier is missing"},
 		{replaceText("30", "nan"), "line 5: noise_multiplier is NaN"},
 		{replaceText("30", `"30"`), `line 5: noise_multiplier is "30", expected a number without quotes`},
@@ -114,27 +130,33 @@ func TestInvalidFilesNameTheLineKeyAndValue(t *testing.T) {
 		{replaceText("heart", "a/b"), `line 1: study name is "a/b"`},
 		{replaceText("initial.safe", "absent.safe"), "line 2: initial_weights: open "},
 		{replaceText("weights/initial.safetensors", "study.toml"), "the file is truncated or in another format"},
-		{minimalFile + "round_count = 3", "line 6: "},
-		{minimalFile + "[evaluation]\ninterval = 21", "line 7: evaluation.interval is 21"},
-		{minimalFile + "[evaluation]\ntask = \"ranking\"", `line 7: evaluation.task is "ranking", expected "binary"`},
+		{minimalFile + "round_count = 3", "line 7: "},
+		{minimalFile + "[evaluation]\ninterval = 21", "line 8: evaluation.interval is 21"},
+		{minimalFile + "[evaluation]\ntask = \"ranking\"", `line 8: evaluation.task is "ranking", expected "binary"`},
 		{minimalFile + "[evaluation]\nclip_norm = 2", "write clip_norm above [evaluation]"},
-		{minimalFile + "evaluation = true", "line 6: evaluation is true, expected a table"},
-		{minimalFile + "clip_norm =\u00a02", "line 6: character U+00A0"},
-		{minimalFile + "period = “30s”", "line 6: character U+201C"},
-		{minimalFile + "clip_norm = inf", "line 6: clip_norm is +Inf"},
-		{minimalFile + "sampling_rate = 0", "line 6: sampling_rate is 0, expected more than 0"},
-		{minimalFile + "max_allowance_share = 0.0", "line 6: max_allowance_share is 0, expected more than 0"},
-		{minimalFile + "max_allowance_share = 10", "line 6: max_allowance_share is 10"},
-		{minimalFile + "period = 30", "line 6: period is 30, expected a duration in quotes"},
-		{minimalFile + "start_time = 2030-01-31T09:00:00", "line 6: start_time is 2030-01-31T09:00:00 in an unknown time zone"},
-		{minimalFile + "Clip-Norm = 1", `line 6: unknown key "Clip-Norm": write clip_norm`},
-		{minimalFile + "rounds = 1", `line 6: unknown key "rounds": expected one of name, round_count`},
+		{minimalFile + "[evaluation]\nnoise_multiplier = -1", "line 8: evaluation.noise_multiplier is -1"},
+		{minimalFile + "[evaluation]\nNoise-Multiplier = 1", "write noise_multiplier below [evaluation]"},
+		{minimalFile + "[evaluation]\nscore_bin_count = 15", "line 8: evaluation.score_bin_count is 15, expected an even number"},
+		{minimalFile + "[evaluation]\ngroup_by = [\"sex\"]", "line 8: evaluation.group_by is an array, expected a table of arrays"},
+		{minimalFile + "[evaluation]\ngroup_by = { site = [1, 2] }", "expected a table of arrays of strings"},
+		{minimalFile + "[evaluation.group_by]\nsex = [\"F\", \"F\"]", "line 7: evaluation.group_by has values"},
+		{minimalFile + "evaluation = true", "line 7: evaluation is true, expected a table"},
+		{minimalFile + "clip_norm =\u00a02", "line 7: character U+00A0"},
+		{minimalFile + "period = “30s”", "line 7: character U+201C"},
+		{fileWithoutClipNorm + "clip_norm = inf", "line 6: clip_norm is +Inf"},
+		{minimalFile + "sampling_rate = 0", "line 7: sampling_rate is 0, expected more than 0"},
+		{minimalFile + "max_allowance_share = 0.0", "line 7: max_allowance_share is 0, expected more than 0"},
+		{minimalFile + "max_allowance_share = 10", "line 7: max_allowance_share is 10"},
+		{minimalFile + "period = 30", "line 7: period is 30, expected a duration in quotes"},
+		{minimalFile + "start_time = 2030-01-31T09:00:00", "line 7: start_time is 2030-01-31T09:00:00 in an unknown time zone"},
+		{minimalFile + "Clip-Norm = 1", `line 7: unknown key "Clip-Norm": write clip_norm`},
+		{minimalFile + "rounds = 1", `line 7: unknown key "rounds": expected one of name, round_count`},
 		{minimalFile + "learning_rate = 1", "write learning_rate below [optimizer]"},
-		{minimalFile + `optimizer = "adam"`, `line 6: optimizer is "adam", expected a table`},
-		{minimalFile + "[optimizer]\nclip_norm = 1", `line 7: unknown key "optimizer.clip_norm": write clip_norm above [optimizer]`},
-		{minimalFile + "[optimizer]\nbeta1 = 0.5", `line 7: unknown key "optimizer.beta1": with algorithm "sgd", expected one of`},
-		{minimalFile + "[optimizer]\nalgorithm = \"lion\"", `line 7: optimizer.algorithm is "lion", expected "sgd" or "adam"`},
-		{minimalFile + "[optimizer]\n\nmomentum = 1", "line 8: optimizer momentum is 1"},
+		{minimalFile + `optimizer = "adam"`, `line 7: optimizer is "adam", expected a table`},
+		{minimalFile + "[optimizer]\nclip_norm = 1", `line 8: unknown key "optimizer.clip_norm": write clip_norm above [optimizer]`},
+		{minimalFile + "[optimizer]\nbeta1 = 0.5", `line 8: unknown key "optimizer.beta1": with algorithm "sgd", expected one of`},
+		{minimalFile + "[optimizer]\nalgorithm = \"lion\"", `line 8: optimizer.algorithm is "lion", expected "sgd" or "adam"`},
+		{minimalFile + "[optimizer]\n\nmomentum = 1", "line 9: optimizer momentum is 1"},
 		{strings.Repeat("#", MaxFileBytes+1), "larger than the limit"},
 	} {
 		if _, err := buildSpec(t, testCase.text); err == nil || !strings.Contains(err.Error(), testCase.expected) {
@@ -148,6 +170,7 @@ func FuzzParseDocument(f *testing.F) {
 	f.Add(minimalFile)
 	f.Add(minimalFile + "period = \"30s\"\nstart_time = 2030-01-31T09:00:00+01:00\n[optimizer]\nalgorithm = \"adam\"\nbeta1 = 0\n")
 	f.Add(minimalFile + "optimizer = {momentum = 0.5, a = {b = [1]}}\n[[c.d]]\n")
+	f.Add(minimalFile + "[evaluation]\ngroup_by = { sex = [\"F\", \"M\"], \"age band\" = [\"<65\", \"≥65\"] }\n")
 	initialModel := newTestModel(f)
 	parseSpec := func(text string) (*studyspec.Spec, error) {
 		file, err := parseDocument([]byte(text))

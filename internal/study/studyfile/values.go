@@ -3,8 +3,11 @@ package studyfile
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -66,13 +69,57 @@ func assignValue(target, value any) (expected string) {
 		if *target = evaluation.ParseTask(text); *target == 0 {
 			return `"binary", "multiclass" or "regression"`
 		}
+	case *pomonav1.ScoreScale:
+		if *target = evaluation.ParseScoreScale(text); *target == 0 {
+			return `"logit" or "probability"`
+		}
+	case *optionalNumber:
+		return assignValue((*float64)(target), value)
+	case *[]*pomonav1.GroupAttribute:
+		var isValid bool
+		if *target, isValid = convertGroups(value); !isValid {
+			return `a table of arrays of strings in quotes, such as { sex = ["F", "M"] }`
+		}
 	default:
 		panic(fmt.Sprintf("setting has unsupported type %T", target))
 	}
 	return ""
 }
 
-// loadValue is the inverse of assignValue. It returns nil for an unset timestamp or optional number.
+// optionalNumber is a setting that a specification lacks if it is 0.
+type optionalNumber float64
+
+// GroupValues has the declared values of each attribute of group_by.
+type GroupValues map[string][]string
+
+// String returns an inline table of TOML.
+func (groups GroupValues) String() string {
+	var entries []string
+	for _, attribute := range slices.Sorted(maps.Keys(groups)) {
+		var values []string
+		for _, value := range groups[attribute] {
+			values = append(values, strconv.Quote(value))
+		}
+		entries = append(entries, fmt.Sprintf("%q = [%s]", attribute, strings.Join(values, ", ")))
+	}
+	return "{ " + strings.Join(entries, ", ") + " }"
+}
+
+func convertGroups(value any) (attributes []*pomonav1.GroupAttribute, isValid bool) {
+	table, isValid := value.(map[string]any)
+	for name, entry := range table {
+		elements, isArray := entry.([]any)
+		attribute := &pomonav1.GroupAttribute{Attribute: name}
+		for _, element := range elements {
+			text, isText := element.(string)
+			attribute.Values, isValid = append(attribute.Values, text), isValid && isText
+		}
+		attributes, isValid = append(attributes, attribute), isValid && isArray
+	}
+	return attributes, isValid
+}
+
+// loadValue is the inverse of assignValue. It returns nil for a setting that the specification lacks.
 func loadValue(target any) any {
 	switch target := target.(type) {
 	case *string:
@@ -97,6 +144,25 @@ func loadValue(target any) any {
 		return (*target).AsTime().Format(time.RFC3339Nano)
 	case *pomonav1.EvaluationTask:
 		return evaluation.FormatTask(*target)
+	case *pomonav1.ScoreScale:
+		if *target == 0 {
+			return nil
+		}
+		return evaluation.FormatScoreScale(*target)
+	case *optionalNumber:
+		if *target == 0 {
+			return nil
+		}
+		return float64(*target)
+	case *[]*pomonav1.GroupAttribute:
+		if len(*target) == 0 {
+			return nil
+		}
+		groups := GroupValues{}
+		for _, attribute := range *target {
+			groups[attribute.GetAttribute()] = attribute.GetValues()
+		}
+		return groups
 	default:
 		panic(fmt.Sprintf("setting has unsupported type %T", target))
 	}

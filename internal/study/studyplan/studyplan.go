@@ -161,7 +161,7 @@ type Noise struct {
 // clients spread evenly over hospitalCount hospitals.
 func EstimateNoise(spec *studyspec.Spec, hospitalCount, cohortSize int) (Noise, error) {
 	clientCount := int(spec.GetClientCount())
-	parameters, err := quantization.DeriveParameters(spec.GetEncodingSettings(), clientCount, (clientCount+hospitalCount-1)/hospitalCount)
+	parameters, err := quantization.DeriveParameters(spec.GetTrainingMechanism().Settings, clientCount, (clientCount+hospitalCount-1)/hospitalCount)
 	if err != nil {
 		return Noise{}, err
 	}
@@ -170,7 +170,7 @@ func EstimateNoise(spec *studyspec.Spec, hospitalCount, cohortSize int) (Noise, 
 	noise.MeanNorm = noise.Norm / (spec.GetSamplingRate() * float64(cohortSize))
 	// The noise grows with the clients of the largest hospital, so a smaller roster has less than some full one.
 	for largestCount := 1; largestCount <= clientCount-2; largestCount++ {
-		if parameters, err := quantization.DeriveParameters(spec.GetEncodingSettings(), clientCount, largestCount); err == nil {
+		if parameters, err := quantization.DeriveParameters(spec.GetTrainingMechanism().Settings, clientCount, largestCount); err == nil {
 			noise.MaxDeviation = max(noise.MaxDeviation, computeDeviation(parameters))
 		}
 	}

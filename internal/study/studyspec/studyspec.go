@@ -117,6 +117,14 @@ func ApplyDefaults(message *pomonav1.StudySpec) *pomonav1.StudySpec {
 	return spec
 }
 
+// SelectFormatVersion sets the lowest format_version that has today's meaning of message's fields, unless one is set. A study
+// without an evaluation keeps version 1, which the agents and trustees of earlier releases accept.
+func SelectFormatVersion(message *pomonav1.StudySpec) {
+	if message.Evaluation != nil {
+		message.FormatVersion = cmp.Or(message.FormatVersion, evaluation.FormatVersion)
+	}
+}
+
 // ListTensors returns the tensors field that describes weights.
 func ListTensors(weights *model.Model) []*pomonav1.TensorSpec {
 	var tensors []*pomonav1.TensorSpec
@@ -163,17 +171,6 @@ func (spec *Spec) CheckInitialWeights(file []byte) error {
 		return fmt.Errorf("initial_weights_sha256 is %x, but initial_weights has SHA-256 %x", spec.GetInitialWeightsSha256(), hash)
 	}
 	return nil
-}
-
-// GetEncodingSettings returns the fields that determine the study's encoding.
-func (spec *Spec) GetEncodingSettings() quantization.Settings {
-	return quantization.Settings{
-		ParameterCount:  spec.ParameterCount,
-		ClipNorm:        spec.GetClipNorm(),
-		NoiseMultiplier: spec.GetNoiseMultiplier(),
-		MaxCohortSize:   int(spec.GetMaxCohortSize()),
-		MaxDropout:      spec.GetMaxDropout(),
-	}
 }
 
 // GetModelOptimizer returns the study's server optimizer.

@@ -65,7 +65,7 @@ func TestExplicitZeroIsNotReplacedByDefault(t *testing.T) {
 	adam := definition.Optimizer.GetAdam()
 	definition.MaxDropout, adam.Beta1, adam.Beta2 = new(0.0), new(0.0), new(0.0)
 	spec := newSpec(t, definition)
-	if maxDropout, optimizer := spec.GetEncodingSettings().MaxDropout, spec.GetModelOptimizer(); maxDropout != 0 || optimizer.Beta1 != 0 ||
+	if maxDropout, optimizer := spec.GetTrainingMechanism().Settings.MaxDropout, spec.GetModelOptimizer(); maxDropout != 0 || optimizer.Beta1 != 0 ||
 		optimizer.Beta2 != 0 {
 		t.Errorf("max_dropout is %v and the optimizer %+v, expected 0 for max_dropout and both betas", maxDropout, optimizer)
 	}
@@ -95,7 +95,7 @@ func TestErrorsNameTheFieldAndItsValue(t *testing.T) {
 		"upload_timeout is 3s":                  func(spec *message) { spec.UploadTimeout = durationpb.New(3 * time.Second) },
 		"learning_rate is 0":                    func(spec *message) { spec.Optimizer = nil },
 		"retained_version_count is 1001":        func(spec *message) { spec.RetainedVersionCount = 1001 },
-		"format_version is 2, expected 1":       func(spec *message) { spec.FormatVersion = 2 },
+		"format_version is 3, expected at most": func(spec *message) { spec.FormatVersion = 3 },
 		"fields that this version does not def": func(spec *message) { spec.ProtoReflect().SetUnknown([]byte{0xf8, 0x07, 1}) },
 	} {
 		definition := newMessage()

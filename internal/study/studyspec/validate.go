@@ -18,8 +18,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/model"
 )
 
-// formatVersion numbers the meaning of a specification's fields.
-const formatVersion = 1
+// formatVersion is the latest meaning of a specification's fields.
+const formatVersion = evaluation.FormatVersion
 
 // Limits of a study.
 const (
@@ -73,7 +73,7 @@ func countParameters(tensors []*pomonav1.TensorSpec) (int, error) {
 
 func (spec *Spec) validateFields() error {
 	if version := spec.GetFormatVersion(); version > formatVersion {
-		return fmt.Errorf("format_version is %d, expected %d", version, formatVersion)
+		return fmt.Errorf("format_version is %d, expected at most %d: upgrade this program", version, formatVersion)
 	}
 	if length := len(spec.GetInitialWeightsSha256()); length != sha256.Size {
 		return fmt.Errorf("initial_weights_sha256 has %d bytes, expected %d", length, sha256.Size)
@@ -81,7 +81,7 @@ func (spec *Spec) validateFields() error {
 	if err := accounting.ValidateAllowanceShare(spec.GetMaxAllowanceShare()); err != nil {
 		return err
 	}
-	return cmp.Or(
+	err := cmp.Or(
 		ValidateName(spec.GetName()),
 		checkKnownFields("study specification", spec.StudySpec),
 		checkKnownFields("optimizer", spec.GetOptimizer()),
@@ -92,12 +92,24 @@ func (spec *Spec) validateFields() error {
 		checkRange("client_count", spec.GetClientCount(), MinClientCount, MaxClientCount),
 		checkRange("retained_version_count", spec.GetRetainedVersionCount(), 1, MaxRetainedVersionCount),
 		accounting.ValidateSamplingRate(spec.GetSamplingRate()),
-		spec.GetEncodingSettings().Validate(),
+		spec.GetTrainingMechanism().Validate(),
 		spec.GetModelOptimizer().Validate(),
 		spec.validateSchedule(),
 		checkKnownFields("evaluation", spec.GetEvaluation()),
 		evaluation.ValidateSpec(spec.StudySpec, spec.ParameterCount),
 	)
+	if err != nil || !evaluation.HasOwnSum(spec.StudySpec) {
+		return err
+	}
+	for _, attribute := range spec.Evaluation.GroupBy {
+		if err := checkKnownFields("evaluation.group_by", attribute); err != nil {
+			return err
+		}
+	}
+	if err := spec.GetEvaluationMechanism().Validate(); err != nil {
+		return fmt.Errorf("the evaluation's sum has no encoding: %w", err)
+	}
+	return nil
 }
 
 // checkFeasible refuses a new study that could never finish. A stored one must still parse.
@@ -109,7 +121,7 @@ func (spec *Spec) checkFeasible() error {
 		return fmt.Errorf("max_cohort_size is %d, expected at least %d: a round needs patients of that many hospitals", cohortSize, MinClientCount)
 	}
 	// No roster has more clients outside its largest hospital. Other errors may spare a smaller roster.
-	_, err := quantization.DeriveParameters(spec.GetEncodingSettings(), int(spec.GetClientCount()), 1)
+	_, err := quantization.DeriveParameters(spec.GetTrainingMechanism().Settings, int(spec.GetClientCount()), 1)
 	if errors.Is(err, quantization.ErrTooFewSurvivors) {
 		return fmt.Errorf("client_count is %d: %w", spec.GetClientCount(), err)
 	}

@@ -178,8 +178,8 @@ func (history *history) computeActivityRank(policy *pomonav1.Policy) int {
 func (history *history) getReservedCost(policy *pomonav1.Policy) uint64 {
 	costUnits, found := history.reservedCostsByOrder[policy.GetOrder()]
 	if !found {
-		noiseMultiplier, samplingRate := history.spec.GetNoiseMultiplier(), history.spec.GetSamplingRate()
-		costUnits, _ = accounting.ComputeCostUnits(noiseMultiplier, samplingRate, int(policy.GetOrder()))
+		// Round 1 trains, unless every round evaluates.
+		costUnits, _ = history.spec.GetMechanism(1).ComputeCostUnits(int(policy.GetOrder()))
 		history.reservedCostsByOrder[policy.GetOrder()] = costUnits
 	}
 	return costUnits

@@ -38,7 +38,7 @@ func (agent *Agent) openAccount(options Options) (err error) {
 func (attempt *Attempt) describeForAccount() account.Attempt {
 	return account.Attempt{
 		ID: attempt.GetID(), LastCommit: attempt.announcement.GetLastCommit(), IsEvaluation: attempt.IsEvaluation(),
-		NoiseMultiplier: attempt.feed.spec.GetNoiseMultiplier(), SamplingRate: attempt.feed.spec.GetSamplingRate(),
+		NoiseMultiplier: attempt.getMechanism().NoiseMultiplier, SamplingRate: attempt.getMechanism().SamplingRate,
 	}
 }
 

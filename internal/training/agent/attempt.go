@@ -247,7 +247,7 @@ func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index
 	if err != nil {
 		return nil, err
 	}
-	session := key.client.Join(attempt.feed.study)
+	session := key.client.Join(secagg.NewStudy(attempt.feed.spec, attempt.GetID().GetRound()))
 	response, isRelayed, err := attempt.sendJoin(ctx, key, session.GetNonce(), patientList)
 	if err != nil {
 		return nil, err

@@ -3,12 +3,12 @@ package agent
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // The service cannot tell a masked gradient from masked metrics, so only the agent can keep each out of
@@ -22,6 +22,18 @@ var (
 
 // IsEvaluation reports whether the approved specification makes this round release metrics.
 func (attempt *Attempt) IsEvaluation() bool { return attempt.isEvaluation }
+
+// getMechanism returns the length, clip norm, noise and sampling rate of this kind of round.
+func (attempt *Attempt) getMechanism() studyspec.Mechanism {
+	if attempt.isEvaluation {
+		return attempt.feed.spec.GetEvaluationMechanism()
+	}
+	return attempt.feed.spec.GetTrainingMechanism()
+}
+
+func (attempt *Attempt) getBuffers() *bufferPool {
+	return getBufferPool(attempt.getMechanism().Settings)
+}
 
 func (attempt *Attempt) checkRoundKind(isEvaluation bool) error {
 	switch {
@@ -50,17 +62,21 @@ func (update *Update) Evaluate(ctx context.Context, model *model.Model, evaluato
 	return update.runTrainer(ctx, model, evaluator)
 }
 
-// AddEvaluation adds the model's results on all of one sampled patient's records, at most once for each.
+// AddEvaluation is AddEvaluatedPatient for a patient with no group and no gradient norm.
 func (update *Update) AddEvaluation(index patient.Index, rows []evaluation.Row) error {
+	return update.AddEvaluatedPatient(index, evaluation.Patient{Rows: rows})
+}
+
+// AddEvaluatedPatient clips and adds the vector of all of one patient's records, at most once for each.
+func (update *Update) AddEvaluatedPatient(index patient.Index, evaluated evaluation.Patient) error {
 	if err := update.attempt.checkRoundKind(true); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(rows, func(row evaluation.Row) bool { return row.Loss < 0 }) && !update.hasNegativeLoss.Swap(true) {
+	encoder := update.attempt.feed.encoder
+	if warning := encoder.FindWarning(evaluated); warning != "" && !update.hasEvaluationWarning.Swap(true) {
 		// A blocked log must not delay the upload.
-		go update.attempt.getLogger().Warn("a negative loss counts as 0: add a constant to the loss function")
+		go update.attempt.getLogger().Warn(warning)
 	}
-	spec := update.attempt.feed.spec
-	vector := make([]float32, evaluation.CountCoordinates(spec.GetEvaluation()))
-	evaluation.EncodePatient(vector, spec.StudySpec, rows)
+	vector := encoder.EncodePatient(evaluated)
 	return update.addPatient(index, func(sum *quantization.Accumulator) error { return sum.AddGradientPrefix(vector) })
 }

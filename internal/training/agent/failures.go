@@ -103,7 +103,7 @@ func (update *Update) recordFailures() error {
 		callReturned: callReturned, isStalled: isStalled,
 		patientCount:  len(update.sampled) - accumulator.GetPatientCount() + accumulator.GetNonFiniteCount(),
 		admittedCount: len(update.admitted),
-		samplingRate:  attempt.feed.spec.GetSamplingRate(), maxNoiseMultiplier: maxNoiseMultiplier,
+		samplingRate:  attempt.getMechanism().SamplingRate, maxNoiseMultiplier: maxNoiseMultiplier,
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/flight"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -39,7 +40,7 @@ type feed struct {
 	site    *site
 	spec    *studyspec.Spec
 	study   secagg.Study
-	buffers *bufferPool
+	encoder *evaluation.Encoder
 	polls   flight.Flight[struct{}]
 	// cacheEntry is the feed's value in site.feeds.
 	cacheEntry any
@@ -95,11 +96,11 @@ func newFeed(site *site, name string, record *pomonav1.Study) (*feed, error) {
 	if err != nil {
 		return nil, err
 	}
-	study := secagg.Study{Name: spec.GetName(), SpecificationHash: spec.Hash, Settings: spec.GetEncodingSettings()}
+	study := secagg.NewStudy(spec, 1)
 	if study.Name != name {
 		return nil, fmt.Errorf("the ledger's specification has name %q, expected %q", study.Name, name)
 	}
-	feed := &feed{site: site, spec: spec, study: study, buffers: getBufferPool(study.Settings)}
+	feed := &feed{site: site, spec: spec, study: study, encoder: evaluation.NewEncoder(spec.StudySpec)}
 	feed.setHolder(locator.NewLocation(record, nil))
 	return feed, nil
 }

@@ -256,7 +256,7 @@ func (fixture *fixture) Join(ctx context.Context, request *pomonav1.JoinRequest)
 	fixture.joinedKeys.Store(key.ID, nil)
 	fixture.lastJoin.Store(request)
 	context := secagg.Context{
-		Study: secagg.Study{Name: testStudyName, SpecificationHash: fixture.spec.Hash, Settings: fixture.spec.GetEncodingSettings()},
+		Study: secagg.Study{Name: testStudyName, SpecificationHash: fixture.spec.Hash, Settings: fixture.spec.GetTrainingMechanism().Settings},
 		Round: request.GetAttempt().GetRound(), Attempt: request.GetAttempt().GetAttempt(), Epoch: key.Epoch,
 		WeightsHash:   secagg.Hash(fixture.announcement.GetModel().GetSha256()),
 		TrusteeNonces: []secagg.Nonce{{1}, {2}, {3}, {4}},

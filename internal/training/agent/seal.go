@@ -70,7 +70,7 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 		// A blocked log must not delay the upload.
 		go update.attempt.getLogger().Warn("gradients were not finite, and counted as zero", "patient_count", count)
 	}
-	buffers := update.attempt.feed.buffers
+	buffers := update.attempt.getBuffers()
 	vector := buffers.takeVector(update.assignment.Context.GetMaskedLength())
 	sealedShares, err := update.maskSum(*vector, observe)
 	if err != nil {

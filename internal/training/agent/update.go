@@ -39,8 +39,8 @@ type Trainer func(ctx context.Context, model *model.Model, update *Update) error
 // With a secret sample, nothing that leaves the process may depend on the sample. So the schedule
 // is fixed before the coins are drawn, and no failure of the trainer reaches Seal or Send.
 type Update struct {
-	// hasNegativeLoss limits its warning to one for each update.
-	hasNegativeLoss atomic.Bool
+	// hasEvaluationWarning limits that warning to one for each update.
+	hasEvaluationWarning atomic.Bool
 
 	attempt           *Attempt
 	session           *secagg.Session
@@ -85,7 +85,7 @@ func newUpdate(
 	}
 	update := &Update{attempt: attempt, session: session, assignment: assignment, trainingDeadline: uploadDeadline}
 	spec := attempt.feed.spec
-	if spec.GetSamplingRate() < 1 {
+	if attempt.getMechanism().SamplingRate < 1 {
 		now := time.Now()
 		// Otherwise the aggregator could shorten the window until the sample's size decides the result.
 		timeLeft, minTimeLeft := uploadDeadline.Sub(now), (spec.GetUploadTimeout().AsDuration()-spec.GetJoinTimeout().AsDuration())/2
@@ -102,10 +102,10 @@ func newUpdate(
 		return nil, err
 	}
 	update.admitted, update.sampled = update.hold.Patients, update.hold.Patients
-	update.maxSampleSize = computeMaxSampleSize(len(update.admitted), spec.GetSamplingRate())
+	update.maxSampleSize = computeMaxSampleSize(len(update.admitted), attempt.getMechanism().SamplingRate)
 	update.attempt = attempt.scaleTiming(update.maxSampleSize)
 	if err = update.checkTrainingWindow(update.attempt.trainingTime); err == nil && update.isSampleSecret {
-		update.sampled, err = noise.SelectPoissonSample(update.admitted, spec.GetSamplingRate())
+		update.sampled, err = noise.SelectPoissonSample(update.admitted, attempt.getMechanism().SamplingRate)
 	}
 	if err != nil {
 		update.discardUnsealed()
@@ -209,7 +209,7 @@ func (update *Update) addPatients(patientCount int, add func(*quantization.Accum
 // acquireAccumulator requires mutex.
 func (update *Update) acquireAccumulator() (err error) {
 	if update.accumulator == nil {
-		update.accumulator, err = update.attempt.feed.buffers.takeAccumulator()
+		update.accumulator, err = update.attempt.getBuffers().takeAccumulator()
 	}
 	return err
 }

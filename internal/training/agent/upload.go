@@ -158,7 +158,7 @@ func (upload *Upload) Close() {
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
 	if upload.vector != nil {
-		upload.attempt.feed.buffers.returnVector(upload.vector)
+		upload.attempt.getBuffers().returnVector(upload.vector)
 	}
 	upload.vector = nil
 }

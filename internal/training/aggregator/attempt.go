@@ -12,6 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -255,4 +256,8 @@ func (attempt *attempt) endAttempt(reason string) {
 	attempt.closeJoining()
 	attempt.endError = apierror.New(apierror.Stale, "%s has ended: %s", roundwire.FormatAttemptID(attempt.id), reason)
 	close(attempt.ended)
+}
+
+func (attempt *attempt) getMechanism() studyspec.Mechanism {
+	return attempt.definition.spec.GetMechanism(attempt.id.GetRound())
 }

@@ -82,7 +82,7 @@ type participation struct {
 }
 
 func (client *testClient) newParticipation(announced announcedAttempt) *participation {
-	session := client.masker.Join(secagg.NewStudy(client.study.spec))
+	session := client.masker.Join(secagg.NewStudy(client.study.spec, announced.GetAttempt().GetRound()))
 	nonce := session.GetNonce()
 	slices.Sort(client.patients)
 	return &participation{client: client, address: announced.address, session: session, request: &pomonav1.JoinRequest{

@@ -39,12 +39,12 @@ func (runner *studyRunner) refuseRoster(attempt *attempt, joined []*member, caus
 }
 
 // checkEncoding refuses a roster for which the study's settings are infeasible, unless further clients may help.
-func checkEncoding(definition *studyDefinition, roster *secagg.Roster) error {
-	_, err := quantization.DeriveParameters(definition.study.Settings, roster.GetClientCount(), roster.GetLargestHospitalSize())
+func checkEncoding(attempt *attempt, roster *secagg.Roster) error {
+	_, err := quantization.DeriveParameters(attempt.getMechanism().Settings, roster.GetClientCount(), roster.GetLargestHospitalSize())
 	switch {
 	case err != nil && !errors.Is(err, quantization.ErrTooFewSurvivors):
 		return refusal{reasonNoEncoding, err}
-	case err != nil && roster.GetClientCount() == int(definition.spec.GetClientCount()):
+	case err != nil && roster.GetClientCount() == int(attempt.definition.spec.GetClientCount()):
 		return refusal{reasonDropoutTooHigh, err}
 	}
 	return nil

@@ -150,7 +150,7 @@ func (runner *studyRunner) computeNextModel(
 	}
 	defer freeGradients.FreeValue(decoded.Gradient)
 	if spec, latest := runner.definition.spec.StudySpec, runner.latestModel; evaluation.IsEvaluationRound(spec, roundContext.Round) {
-		release.Evaluation = evaluation.DecodeMetrics(spec, decoded)
+		release.Evaluation, release.EvaluationReport = evaluation.DecodeSum(spec, decoded)
 		return newModelVersion(roundContext.Round, latest.weights, latest.file, latest.optimizerState), nil
 	}
 	lastGood, err := runner.checkNoise(ctx, release, decoded, chargedCount)

@@ -37,7 +37,8 @@ func (err overloadError) formatReason() string {
 
 func (runner *studyRunner) estimateRoundBytes() int64 {
 	spec := runner.definition.spec
-	return roundVectorCount*int64(spec.ParameterCount)*roundwire.WordSize + roundBytesPerClient*int64(spec.GetClientCount())
+	vectorLength := max(spec.ParameterCount, spec.GetEvaluationMechanism().ParameterCount)
+	return roundVectorCount*int64(vectorLength)*roundwire.WordSize + roundBytesPerClient*int64(spec.GetClientCount())
 }
 
 // admitRound returns the round's memory, which the caller must release, or an overloadError if the planned slot must be shed.

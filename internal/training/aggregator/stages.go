@@ -157,7 +157,7 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 		members[clientIndex] = member
 	}
 
-	if err := checkEncoding(attempt.definition, roster); err != nil {
+	if err := checkEncoding(attempt, roster); err != nil {
 		return nil, err
 	}
 
@@ -166,7 +166,7 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 		return nil, refuseTrustees(err)
 	}
 	round, err := secagg.NewRound(nonces.clients.committee, secagg.Context{
-		Study:         attempt.definition.study,
+		Study:         secagg.NewStudy(attempt.definition.spec, attempt.id.GetRound()),
 		Round:         attempt.id.GetRound(),
 		Attempt:       attempt.id.GetAttempt(),
 		Epoch:         attempt.epoch,
@@ -216,7 +216,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		return refusal{reason, fmt.Errorf("all %d named patients were denied, with shards %v unavailable",
 			named.GetCardinality(), reserved.GetUnavailableShards())}
 	}
-	if err := attempt.definition.study.Settings.CheckCohortSize(int(admitted.GetCardinality())); err != nil {
+	if err := attempt.getMechanism().CheckCohortSize(int(admitted.GetCardinality())); err != nil {
 		return refusal{reasonCohortTooLarge, err}
 	}
 	attempt.admittedPatientSet = reserved.GetAdmittedPatientSet()
@@ -310,7 +310,7 @@ func (runner *studyRunner) commitRound(
 		Attempt:             attempt.id,
 		UnchargedPatientSet: patient.EncodeSet(collectAssigned(droppedLists)),
 		AdmittedPatientSet:  attempt.admittedPatientSet,
-		Mechanism:           &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier, SamplingRate: attempt.definition.spec.GetSamplingRate()},
+		Mechanism:           &pomonav1.Mechanism{NoiseMultiplier: noiseMultiplier, SamplingRate: attempt.getMechanism().SamplingRate},
 		Certificate:         prepared.GetCertificate(),
 		SealedSum:           prepared.GetSealedSum(),
 		RosterClientCount:   uint32(len(members)),

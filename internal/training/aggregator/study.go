@@ -14,7 +14,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
-	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 const (
@@ -82,7 +81,6 @@ type studyRunner struct {
 // studyDefinition is a study's specification in the forms that the stages need. It is immutable.
 type studyDefinition struct {
 	spec     *studyspec.Spec
-	study    secagg.Study
 	schedule schedule
 }
 
@@ -234,7 +232,6 @@ func (runner *studyRunner) loadDefinition(study *pomonav1.Study) error {
 	}
 	runner.definition = &studyDefinition{
 		spec:     spec,
-		study:    secagg.NewStudy(spec),
 		schedule: newSchedule(spec),
 	}
 	return nil

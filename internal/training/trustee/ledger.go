@@ -8,6 +8,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
@@ -23,36 +24,38 @@ const (
 type ledgerReader struct {
 	client pomonav1connect.LedgerServiceClient
 
-	mutex         sync.Mutex // guards studiesByHash, and is never held during a call to the ledger
-	studiesByHash map[secagg.Hash]secagg.Study
+	mutex       sync.Mutex // guards specsByHash, and is never held during a call to the ledger
+	specsByHash map[secagg.Hash]*studyspec.Spec
 }
 
-// getStudy returns the cached study that has specificationHash, or else the
-// ledger's study called name. The caller must compare the result with its context.
-func (reader *ledgerReader) getStudy(ctx context.Context, name string, specificationHash secagg.Hash) (secagg.Study, error) {
+// getStudy returns the Study of the claimed round, from the cached specification that has the claimed hash, or else from the
+// ledger's study of the claimed name. The caller must compare the result with claimed.Study.
+func (reader *ledgerReader) getStudy(ctx context.Context, claimed *secagg.Context) (secagg.Study, error) {
 	reader.mutex.Lock()
-	study, found := reader.studiesByHash[specificationHash]
+	spec, found := reader.specsByHash[claimed.Study.SpecificationHash]
 	reader.mutex.Unlock()
 	if found {
-		return study, nil
+		return secagg.NewStudy(spec, claimed.Round), nil
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	response, err := reader.client.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})
+	response, err := reader.client.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: claimed.Study.Name})
 	if err != nil {
 		return secagg.Study{}, convertLedgerError("GetStudy", err)
 	}
-	if study, err = secagg.ParseStudy(response.GetStudy().GetSpec()); err != nil {
+	if spec, err = studyspec.Parse(response.GetStudy().GetSpec()); err != nil {
 		return secagg.Study{}, reportRefusal(ctx, err)
 	}
+	// No mechanism needs these, which can have 512 KiB.
+	spec.Encoded, spec.Tensors = nil, nil
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
-	if reader.studiesByHash == nil || len(reader.studiesByHash) == maxCachedStudies {
-		reader.studiesByHash = map[secagg.Hash]secagg.Study{}
+	if reader.specsByHash == nil || len(reader.specsByHash) == maxCachedStudies {
+		reader.specsByHash = map[secagg.Hash]*studyspec.Spec{}
 	}
-	reader.studiesByHash[study.SpecificationHash] = study
-	return study, nil
+	reader.specsByHash[spec.Hash] = spec
+	return secagg.NewStudy(spec, claimed.Round), nil
 }
 
 // checkConnection returns an error unless some ledger node accepts a call.

@@ -131,7 +131,7 @@ func (service *service) PrepareRound(ctx context.Context, request *pomonav1.Prep
 		return nil, reportRefusal(ctx,
 			fmt.Errorf("signed_keys has %d keys, expected at most ClientCount %d", keyCount, record.Context.ClientCount))
 	}
-	study, err := service.ledger.getStudy(ctx, record.Context.Study.Name, record.Context.Study.SpecificationHash)
+	study, err := service.ledger.getStudy(ctx, &record.Context)
 	if err != nil {
 		return nil, err
 	}

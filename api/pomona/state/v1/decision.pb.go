@@ -2302,6 +2302,9 @@ type OpenAttempt struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Request   *AttemptOpening        `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	CostUnits []uint64               `protobuf:"varint,2,rep,packed,name=cost_units,json=costUnits,proto3" json:"cost_units,omitempty"`
+	// Replaces cost_units in the rounds that the study's evaluation_interval
+	// selects. The proposer cannot select, because it does not know the round.
+	EvaluationCostUnits []uint64 `protobuf:"varint,45,rep,packed,name=evaluation_cost_units,json=evaluationCostUnits,proto3" json:"evaluation_cost_units,omitempty"`
 	// By policy ID: the most that the study may spend in all. A policy that the
 	// cost would take past its limit is denied. Empty means no limit.
 	SpendLimitUnits []uint64 `protobuf:"varint,3,rep,packed,name=spend_limit_units,json=spendLimitUnits,proto3" json:"spend_limit_units,omitempty"`
@@ -2356,6 +2359,13 @@ func (x *OpenAttempt) GetRequest() *AttemptOpening {
 func (x *OpenAttempt) GetCostUnits() []uint64 {
 	if x != nil {
 		return x.CostUnits
+	}
+	return nil
+}
+
+func (x *OpenAttempt) GetEvaluationCostUnits() []uint64 {
+	if x != nil {
+		return x.EvaluationCostUnits
 	}
 	return nil
 }
@@ -3436,6 +3446,9 @@ type CreateStudy struct {
 	Load                 uint64 `protobuf:"varint,6,opt,name=load,proto3" json:"load,omitempty"`
 	InitialWeights       *Blob  `protobuf:"bytes,7,opt,name=initial_weights,json=initialWeights,proto3" json:"initial_weights,omitempty"`
 	InitialWeightsSha256 []byte `protobuf:"bytes,8,opt,name=initial_weights_sha256,json=initialWeightsSha256,proto3" json:"initial_weights_sha256,omitempty"`
+	// If set, a round whose number is a multiple of it has OpenAttempt's
+	// evaluation_cost_units.
+	EvaluationInterval uint64 `protobuf:"varint,45,opt,name=evaluation_interval,json=evaluationInterval,proto3" json:"evaluation_interval,omitempty"`
 	// The one field that SetStudyState can change in a stored definition.
 	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
 	// As in pomona.v1.Study. The state machine only stores it.
@@ -3532,6 +3545,13 @@ func (x *CreateStudy) GetInitialWeightsSha256() []byte {
 	return nil
 }
 
+func (x *CreateStudy) GetEvaluationInterval() uint64 {
+	if x != nil {
+		return x.EvaluationInterval
+	}
+	return 0
+}
+
 func (x *CreateStudy) GetAllowNoisyRounds() bool {
 	if x != nil {
 		return x.AllowNoisyRounds
@@ -3562,6 +3582,8 @@ type ReleaseModel struct {
 	SumSha256      []byte                 `protobuf:"bytes,5,opt,name=sum_sha256,json=sumSha256,proto3" json:"sum_sha256,omitempty"`
 	Evaluation     *v1.Evaluation         `protobuf:"bytes,6,opt,name=evaluation,proto3" json:"evaluation,omitempty"`
 	Timings        *v1.StageTimings       `protobuf:"bytes,7,opt,name=timings,proto3" json:"timings,omitempty"`
+	// A serialized pomona.v1.EvaluationReport. If set, the version is pinned.
+	EvaluationReport *Blob `protobuf:"bytes,8,opt,name=evaluation_report,json=evaluationReport,proto3" json:"evaluation_report,omitempty"`
 	// As in pomona.v1.ReleaseModelRequest.
 	NoiseCheck      *v1.NoiseCheck `protobuf:"bytes,30,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
 	RejectionReason string         `protobuf:"bytes,31,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
@@ -3645,6 +3667,13 @@ func (x *ReleaseModel) GetEvaluation() *v1.Evaluation {
 func (x *ReleaseModel) GetTimings() *v1.StageTimings {
 	if x != nil {
 		return x.Timings
+	}
+	return nil
+}
+
+func (x *ReleaseModel) GetEvaluationReport() *Blob {
+	if x != nil {
+		return x.EvaluationReport
 	}
 	return nil
 }
@@ -4851,12 +4880,13 @@ func (x *StudyRecord) GetSkippedSinceRelease() bool {
 }
 
 type ModelRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Metadata      *v1.ModelVersion       `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Weights       *Blob                  `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
-	Survivors     *Blob                  `protobuf:"bytes,3,opt,name=survivors,proto3" json:"survivors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Metadata         *v1.ModelVersion       `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Weights          *Blob                  `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	Survivors        *Blob                  `protobuf:"bytes,3,opt,name=survivors,proto3" json:"survivors,omitempty"`
+	EvaluationReport *Blob                  `protobuf:"bytes,4,opt,name=evaluation_report,json=evaluationReport,proto3" json:"evaluation_report,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ModelRecord) Reset() {
@@ -4906,6 +4936,13 @@ func (x *ModelRecord) GetWeights() *Blob {
 func (x *ModelRecord) GetSurvivors() *Blob {
 	if x != nil {
 		return x.Survivors
+	}
+	return nil
+}
+
+func (x *ModelRecord) GetEvaluationReport() *Blob {
+	if x != nil {
+		return x.EvaluationReport
 	}
 	return nil
 }
@@ -5306,11 +5343,12 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\x04R\x04slot\"\xb2\x02\n" +
+	"\x04slot\x18\x04 \x01(\x04R\x04slot\"\xe6\x02\n" +
 	"\vOpenAttempt\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.pomona.state.v1.AttemptOpeningR\arequest\x12\x1d\n" +
 	"\n" +
-	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12*\n" +
+	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x122\n" +
+	"\x15evaluation_cost_units\x18- \x03(\x04R\x13evaluationCostUnits\x12*\n" +
 	"\x11spend_limit_units\x18\x03 \x03(\x04R\x0fspendLimitUnits\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -5400,7 +5438,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xa8\x03\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xd9\x03\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -5410,10 +5448,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x16retained_version_count\x18\x05 \x01(\rR\x14retainedVersionCount\x12\x12\n" +
 	"\x04load\x18\x06 \x01(\x04R\x04load\x12>\n" +
 	"\x0finitial_weights\x18\a \x01(\v2\x15.pomona.state.v1.BlobR\x0einitialWeights\x124\n" +
-	"\x16initial_weights_sha256\x18\b \x01(\fR\x14initialWeightsSha256\x12,\n" +
+	"\x16initial_weights_sha256\x18\b \x01(\fR\x14initialWeightsSha256\x12/\n" +
+	"\x13evaluation_interval\x18- \x01(\x04R\x12evaluationInterval\x12,\n" +
 	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x12%\n" +
 	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\x12%\n" +
-	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"\xed\x03\n" +
+	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"\xb1\x04\n" +
 	"\fReleaseModel\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12%\n" +
@@ -5424,7 +5463,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18\x06 \x01(\v2\x15.pomona.v1.EvaluationR\n" +
 	"evaluation\x121\n" +
-	"\atimings\x18\a \x01(\v2\x17.pomona.v1.StageTimingsR\atimings\x126\n" +
+	"\atimings\x18\a \x01(\v2\x17.pomona.v1.StageTimingsR\atimings\x12B\n" +
+	"\x11evaluation_report\x18\b \x01(\v2\x15.pomona.state.v1.BlobR\x10evaluationReport\x126\n" +
 	"\vnoise_check\x18\x1e \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
 	"noiseCheck\x12)\n" +
 	"\x10rejection_reason\x18\x1f \x01(\tR\x0frejectionReason\x12)\n" +
@@ -5530,11 +5570,12 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x18skipped_evaluation_count\x182 \x01(\x04R\x16skippedEvaluationCount\x127\n" +
 	"\x18peak_roster_client_count\x183 \x01(\rR\x15peakRosterClientCount\x126\n" +
 	"\x17earlier_survivor_hashes\x184 \x03(\x06R\x15earlierSurvivorHashes\x122\n" +
-	"\x15skipped_since_release\x185 \x01(\bR\x13skippedSinceRelease\"\xa8\x01\n" +
+	"\x15skipped_since_release\x185 \x01(\bR\x13skippedSinceRelease\"\xec\x01\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +
-	"\tsurvivors\x18\x03 \x01(\v2\x15.pomona.state.v1.BlobR\tsurvivors\"p\n" +
+	"\tsurvivors\x18\x03 \x01(\v2\x15.pomona.state.v1.BlobR\tsurvivors\x12B\n" +
+	"\x11evaluation_report\x18\x04 \x01(\v2\x15.pomona.state.v1.BlobR\x10evaluationReport\"p\n" +
 	"\n" +
 	"SaltRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
@@ -5770,33 +5811,35 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	10,  // 98: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
 	83,  // 99: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
 	84,  // 100: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	85,  // 101: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	1,   // 102: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	31,  // 103: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	86,  // 104: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	87,  // 105: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	63,  // 106: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	31,  // 107: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	55,  // 108: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	68,  // 109: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	7,   // 110: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	88,  // 111: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	10,  // 112: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	37,  // 113: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	82,  // 114: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	25,  // 115: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	54,  // 116: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 117: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	85,  // 118: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	89,  // 119: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	10,  // 120: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	10,  // 121: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	10,  // 122: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	10,  // 101: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
+	85,  // 102: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	1,   // 103: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	31,  // 104: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	86,  // 105: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	87,  // 106: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	63,  // 107: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	31,  // 108: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	55,  // 109: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	68,  // 110: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 111: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	88,  // 112: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 113: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	37,  // 114: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	82,  // 115: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	25,  // 116: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	54,  // 117: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 118: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	85,  // 119: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	89,  // 120: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 121: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 122: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 123: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
+	10,  // 124: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }

@@ -3,6 +3,8 @@ package decision
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -45,10 +47,19 @@ func (group *Group) deleteUnretainedModels(study *statev1.StudyRecord) {
 			retained = append(retained, model)
 		} else {
 			group.recovery.keepModel(study, model)
-			group.deleteBlobs(model.Weights, model.Survivors)
+			group.deleteBlobs(model.Weights, model.Survivors, model.EvaluationReport)
 		}
 	}
 	study.Models = retained
+}
+
+func countPinnedModels(study *statev1.StudyRecord) (count int) {
+	for _, model := range study.Models {
+		if model.Metadata.Pinned {
+			count++
+		}
+	}
+	return count
 }
 
 func (group *Group) pinModel(command *statev1.PinModel) *statev1.DecisionResult {
@@ -60,13 +71,7 @@ func (group *Group) pinModel(command *statev1.PinModel) *statev1.DecisionResult 
 	if rejection != nil {
 		return rejection
 	}
-	otherPinnedCount := 0
-	for _, other := range study.Models {
-		if other != model && other.Metadata.Pinned {
-			otherPinnedCount++
-		}
-	}
-	if command.Pinned && otherPinnedCount >= MaxPinnedVersionCount {
+	if command.Pinned && !model.Metadata.Pinned && countPinnedModels(study) >= MaxPinnedVersionCount {
 		return reject(apierror.InvalidArgument, "study %q has its limit of %d pinned versions", command.Study, MaxPinnedVersionCount)
 	}
 	model.Metadata.Pinned = command.Pinned
@@ -92,6 +97,12 @@ func (group *Group) getModel(query *pomonav1.GetModelRequest) *statev1.DecisionR
 	}
 	if !query.MetadataOnly {
 		response.Weights, result.Weights = group.readSmallBlob(model.Weights)
+	}
+	if query.IncludeEvaluationReport && model.EvaluationReport != nil {
+		response.EvaluationReport = &pomonav1.EvaluationReport{}
+		if err := proto.Unmarshal(group.readBlob(model.EvaluationReport), response.EvaluationReport); err != nil {
+			return reject(apierror.InvalidArgument, "evaluation_report of version %d is malformed: %v", model.Metadata.Version, err)
+		}
 	}
 	if query.IncludeSurvivors {
 		if response.Survivors = group.readSurvivors(model.Survivors); query.Version == nil {

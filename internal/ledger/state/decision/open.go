@@ -118,7 +118,7 @@ func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionR
 			return reject(apierror.Stale, "the attempt that request_id %#x opened has ended", request.RequestId)
 		}
 		group.abortUndecidedAttempt(study, stateAborted, "a newer attempt was opened")
-		costUnits, isExhausted := applySpendLimits(command.CostUnits, study.SpentUnits, command.SpendLimitUnits)
+		costUnits, isExhausted := applySpendLimits(selectRoundCost(study, command), study.SpentUnits, command.SpendLimitUnits)
 		if isExhausted {
 			group.changeStudyState(study, studyPaused, "another round would exceed max_allowance_share under every policy")
 			return rejectNotRunning(study)
@@ -140,6 +140,14 @@ func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionR
 		Model:   getLatestModel(study).Metadata,
 	}
 	return result
+}
+
+// selectRoundCost returns the cost of the study's current round.
+func selectRoundCost(study *statev1.StudyRecord, command *statev1.OpenAttempt) []uint64 {
+	if interval := study.Definition.EvaluationInterval; interval != 0 && study.CurrentRound%interval == 0 {
+		return command.EvaluationCostUnits
+	}
+	return command.CostUnits
 }
 
 // applySpendLimits zeroes the cost, which denies the patients, of each policy

@@ -70,10 +70,10 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 	if result != nil {
 		return result
 	}
-	if rejection := group.checkStaged(command.Weights, command.OptimizerState); rejection != nil {
+	if rejection := group.checkStaged(command.Weights, command.OptimizerState, command.EvaluationReport); rejection != nil {
 		return rejection
 	}
-	group.claimBlobs(command.Weights, command.OptimizerState)
+	group.claimBlobs(command.Weights, command.OptimizerState, command.EvaluationReport)
 	group.deleteBlobs(study.OptimizerState)
 	study.OptimizerState = command.OptimizerState
 	group.updateEarlierSurvivors(study)
@@ -84,9 +84,11 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 			SizeBytes:  command.Weights.GetSizeBytes(),
 			SumSha256:  command.SumSha256,
 			Evaluation: command.Evaluation,
+			Pinned:     command.EvaluationReport != nil && countPinnedModels(study) < MaxPinnedVersionCount,
 		},
-		Weights:   command.Weights,
-		Survivors: study.CommittedRound.Survivors,
+		Weights:          command.Weights,
+		Survivors:        study.CommittedRound.Survivors,
+		EvaluationReport: command.EvaluationReport,
 	})
 	if !study.NoiseCheckReset {
 		study.NoiseCheck = cmp.Or(command.NoiseCheck, study.NoiseCheck)

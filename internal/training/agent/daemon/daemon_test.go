@@ -293,15 +293,15 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 	metrics := evaluated.GetEvaluation()
 	// Each tolerance is at least 7 standard deviations of the noise.
 	for name, values := range map[string][3]float64{
-		"weight": {float64(model.GetWeights()[0]), -1, 0.02}, "loss": {metrics.GetLoss(), 1, 0.15}, "accuracy": {metrics.GetAccuracy(), 0.5, 0.03},
-		"auroc": {metrics.GetAuroc(), 1, 0.4}, "patient_count": {metrics.GetPatientCount(), 200, 11}, "noise": {metrics.GetNoise(), 0.00398, 0.0003},
+		"weight": {float64(model.GetWeights()[0]), -1, 0.02}, "loss": {metrics.GetLoss(), 1, 0.3}, "accuracy": {metrics.GetAccuracy(), 0.5, 0.06},
+		"auroc": {metrics.GetAuroc(), 1, 0.4}, "patient_count": {metrics.GetPatientCount(), 200, 22},
 	} {
 		if math.Abs(values[0]-values[1]) > values[2] {
 			t.Errorf("%s is %v, expected %v ± %v", name, values[0], values[1], values[2])
 		}
 	}
 	if trained.Evaluation != nil || string(trained.ModelSha256) != string(evaluated.ModelSha256) || evaluated.ChargedCount != 200 ||
-		evaluated.CostUnits[0] != trained.CostUnits[0] {
+		math.Abs(float64(evaluated.CostUnits[0])/float64(trained.CostUnits[0])-1) > 1e-4 {
 		t.Errorf(
 			"outcomes are %v and %v, expected the second to keep the weights and charge 200 patients the same cost",
 			trained,

@@ -73,7 +73,7 @@ func NewSpec(t testutil.T, name string, vectorLength int) ([]byte, secagg.Study)
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 0.1},
 	})
 	testutil.RequireNoError(t, err)
-	return spec.Encoded, secagg.NewStudy(spec)
+	return spec.Encoded, secagg.NewStudy(spec, 1)
 }
 
 // Attempt is an open attempt. Its slices are in roster order.

@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 
@@ -94,15 +95,15 @@ func decodeName(name string) string {
 	return norm.NFC.String(name)
 }
 
-// normalizeName keeps only letters in lower case, digits and units. So "Prior Spend" equals "prior_spend", and
+// normalizeName keeps only case-folded letters, digits and units. So "Prior Spend" equals "prior_spend", and
 // "Prior Spend ($)" does not.
 func normalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
 		if unicode.In(character, unicode.Letter, unicode.Digit, unicode.Sc) || character == '%' {
-			return unicode.ToLower(character)
+			return character
 		}
 		return -1
-	}, decodeName(name))
+	}, cases.Fold().String(decodeName(name)))
 }
 
 func normalizeNames(fields []string) []string {

@@ -75,6 +75,7 @@ func TestIgnoredNameSelectsOnlyItsOwnColumn(t *testing.T) {
 	for _, testCase := range []struct{ text, ignoredName, expectedFlag string }{
 		{"#,,token\n1,0.5,$A\n", "#", "column-2"},
 		{"spend,token\n0.5,$A\n", "column-1", "spend"},
+		{"token,GRÖSSE,spend\n$A,54,0.5\n", "Größe", "spend"},
 		{"token,age,spend\n$A,54,0.5\n", "AGE", "spend"},
 	} {
 		if _, err := readRows(expandTokens(testCase.text), getOptionsIgnoring(testCase.ignoredName)); getSuggestedFlag(err) != testCase.expectedFlag {

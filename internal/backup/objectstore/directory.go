@@ -30,14 +30,15 @@ func (store directoryStore) PutObject(ctx context.Context, name string, data []b
 	return config.WriteSyncedFile(store.getPath(name), data, 0o600)
 }
 
-// findOwner returns the status of the directory of indexes, or nil. The store's own directory can be a mount point that
-// belongs to another user.
+// findOwner returns the status of the collection that every archive has, or else every backup repository, or nil.
+// The store's own directory can be a mount point that belongs to another user.
 func (store directoryStore) findOwner() *syscall.Stat_t {
-	info, err := os.Stat(store.getPath("indexes"))
-	if err != nil {
-		return nil
+	for _, collection := range []string{"control", "indexes"} {
+		if info, err := os.Stat(store.getPath(collection)); err == nil {
+			return info.Sys().(*syscall.Stat_t)
+		}
 	}
-	return info.Sys().(*syscall.Stat_t)
+	return nil
 }
 
 // putObjectAsOwner lets root write to another user's store, whose later commands must be able to read every collection.

@@ -12,10 +12,15 @@ func TestRootWritesObjectsForTheStoresOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can change the owner of a file")
 	}
+	checkRootWritesForOwner(t, "control")
+	checkRootWritesForOwner(t, "indexes")
+}
+
+func checkRootWritesForOwner(t *testing.T, firstCollection string) {
 	const ownerID = 65534
 	store := directoryStore(t.TempDir())
-	testutil.RequireNoError(t, store.PutObject(t.Context(), "indexes/first", []byte{1}))
-	testutil.RequireNoError(t, os.Chown(store.getPath("indexes"), ownerID, ownerID))
+	testutil.RequireNoError(t, store.PutObject(t.Context(), firstCollection+"/first", []byte{1}))
+	testutil.RequireNoError(t, os.Chown(store.getPath(firstCollection), ownerID, ownerID))
 	testutil.RequireNoError(t, store.PutObject(t.Context(), "applied/marker", []byte{1}))
 	for _, name := range []string{"applied", "applied/marker"} {
 		info := testutil.Must(os.Stat(store.getPath(name)))

@@ -211,7 +211,7 @@ func runNode(
 			members.Run(backgroundCtx)
 		}
 	})
-	registerMonitoring(ctx, host, groups, configuration.Server.DataDirectory)
+	registerMonitoring(ctx, host, groups, configuration.Server.DataDirectory, configuration.Identity.GetManifest().DeploymentID.String())
 	logger.Info("ledger node is listening",
 		"node", configuration.Ledger.NodeID, "address", server.GetAddress(), "placement_version", placements.GetPlacement().Version)
 

@@ -28,6 +28,8 @@ type nodeCollector struct {
 	host          *replication.Host
 	groups        *router.Router
 	dataDirectory string
+	// deploymentID lets the alert rules distinguish the groups of two deployments, whatever their target labels are.
+	deploymentID string
 
 	mutex sync.Mutex // guards sinceByQueueHead
 	// sinceByQueueHead has the first scrape that saw each current head of a queue of decisions.
@@ -44,8 +46,8 @@ type queueHead struct {
 // emitFunc exports one value of a group.
 type emitFunc func(name, help string, value float64)
 
-func registerMonitoring(ctx context.Context, host *replication.Host, groups *router.Router, dataDirectory string) {
-	collector := &nodeCollector{host: host, groups: groups, dataDirectory: dataDirectory}
+func registerMonitoring(ctx context.Context, host *replication.Host, groups *router.Router, dataDirectory, deploymentID string) {
+	collector := &nodeCollector{host: host, groups: groups, dataDirectory: dataDirectory, deploymentID: deploymentID}
 	monitoring.Register(ctx, collector)
 	monitoring.SetReadinessCheck(ctx, collector.checkRecovered)
 }
@@ -90,7 +92,7 @@ func (collector *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	sinceByQueueHead := map[queueHead]time.Time{}
 	for _, status := range collector.host.ListStatuses() {
 		id := sharding.GroupID(status.GroupID)
-		emit := newEmitter(prometheus.Labels{"group": id.String()})
+		emit := newEmitter(prometheus.Labels{"group": id.String(), "pomona_deployment": collector.deploymentID})
 		emitReplica(emit, status)
 		if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION {
 			collector.emitDecisionGroup(emit, id, sinceByQueueHead)

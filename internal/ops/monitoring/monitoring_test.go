@@ -195,7 +195,7 @@ func TestMetricsShowLostQuorumAndStuckReservation(t *testing.T) {
 		Patients:  &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_Tokens{Tokens: token}},
 		Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 10},
 	}))
-	survivor.waitForResponse(t, "/metrics", http.StatusOK, regexp.QuoteMeta(`pomona_undecided_reservations{group="decision group 0"} 1`))
+	survivor.waitForResponse(t, "/metrics", http.StatusOK, `pomona_undecided_reservations\{group="decision group 0",pomona_deployment="\w+"\} 1`)
 
 	for _, node := range cluster.LedgerNodes[1:] {
 		if err := node.Kill(); err != nil {
@@ -203,9 +203,9 @@ func TestMetricsShowLostQuorumAndStuckReservation(t *testing.T) {
 		}
 	}
 	testutil.Must(ledger.CommitBudget(t.Context(), &pomonav1.CommitBudgetRequest{Key: "key"}))
-	stallMetric := regexp.QuoteMeta(`pomona_settlement_stall_seconds{group="decision group 0"} `)
+	stallMetric := `pomona_settlement_stall_seconds\{group="decision group 0",[^}]*\} `
 	metrics := survivor.waitForResponse(t, "/metrics",
-		http.StatusOK, `(?s)pomona_replica_leader\{group="shard 0"\} 0\n.*`+stallMetric+`[1-9][0-9]*\.[0-9]+\n`)
+		http.StatusOK, `(?s)pomona_replica_leader\{group="shard 0",[^}]*\} 0\n.*`+stallMetric+`[1-9][0-9]*\.[0-9]+\n`)
 	if strings.Contains(metrics, "abababab") || !strings.Contains(metrics, `pomona_call_duration_seconds_count{method="CommitBudget"}`) {
 		t.Errorf("metrics contain a token, or lack the call to CommitBudget:\n%s", metrics)
 	}

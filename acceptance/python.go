@@ -100,10 +100,7 @@ func (run *run) startPythonClients(ctx context.Context) error {
 			return err
 		}
 	}
-	if cluster.python == "" {
-		return nil
-	}
-	return run.openStudyWithoutTrainingTime(ctx)
+	return nil
 }
 
 // stopPythonClients kills the programs and daemons for good, and records their events and approvals.
@@ -165,17 +162,10 @@ func (cluster *cluster) readUsedRoundCount(ctx context.Context, index int) (int,
 	if err := errors.Join(err, json.Unmarshal(output, &result)); err != nil {
 		return 0, fmt.Errorf("the approvals of agent-%d: %w", index, err)
 	}
-	var counts []int
-	for _, approval := range result.Approvals {
-		// openStudyWithoutTrainingTime adds one approval, which must remain unused.
-		if index != 0 || approval.Study != "sampled" || approval.UsedRoundCount > 0 {
-			counts = append(counts, approval.UsedRoundCount)
-		}
+	if len(result.Approvals) != 1 {
+		return 0, fmt.Errorf("agent-%d has the approvals %+v, expected only that of study %s", index, result.Approvals, pythonStudy)
 	}
-	if len(counts) != 1 {
-		return 0, fmt.Errorf("agent-%d has the approvals %+v, expected only that of study %s in use", index, result.Approvals, pythonStudy)
-	}
-	return counts[0], nil
+	return result.Approvals[0].UsedRoundCount, nil
 }
 
 // waitForPythonClients waits until each daemon is a survivor of a new version.

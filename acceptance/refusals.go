@@ -2,12 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"strings"
-	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
@@ -50,53 +45,6 @@ func (run *run) sendKeysWithTokens(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// joinWithoutRehearsal tries each way to train in a sampled study before study has a training time.
-func (trainer *trainingClient) joinWithoutRehearsal(ctx context.Context, approval client.Approval, study *client.Study) {
-	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
-	defer cancel()
-	cancelCalls := func(context.Context, *client.Model, *client.Update) error {
-		cancel()
-		return nil
-	}
-	expectError := func(call string, err, expected error) {
-		trainer.run.recordRefusal(fmt.Sprintf("%s of %s in a sampled study", call, trainer.name), err, errors.Is(err, expected))
-	}
-	expectError("Run without a rehearsal", trainer.agent.Run(ctx, approval, trainer.patients, cancelCalls), client.ErrRehearsalRequired)
-	attempt, err := study.AwaitAttempt(ctx)
-	if err == nil && trainer.index%2 == 0 {
-		_, err = attempt.Join(ctx, trainer.patients)
-	} else if err == nil {
-		err = attempt.ContributeUpdate(ctx, trainer.patients, cancelCalls)
-	}
-	expectError("a staged join without a rehearsal", err, client.ErrRehearsalRequired)
-	expectError("SetTrainingTime(time.Hour)", study.SetTrainingTime(time.Hour), client.ErrTrainerTooSlow)
-}
-
-const undeclaredTimeScript = `import sys, pomona
-with pomona.open_study("sampled", open(sys.argv[1]).read().split()) as study:
-    next(iter(study))
-`
-
-// openStudyWithoutTrainingTime runs a Python loop in the sampled study without setting training_seconds.
-func (run *run) openStudyWithoutTrainingTime(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
-	defer cancel()
-	cluster, hash := run.cluster, fmt.Sprintf("%x", run.approvals["sampled"].SpecHash)
-	config := cluster.getPath("agent-0.toml")
-	if err := cluster.runCommand(ctx, "agent", "approve", "sampled", "--hash", hash, "--config", config); err != nil {
-		return err
-	}
-	command := exec.CommandContext(ctx, cluster.python, "-c", undeclaredTimeScript, cluster.getPath("python-0.tokens"))
-	command.Env = append(os.Environ(), cluster.servers[rolePython][0].environment...)
-	output, err := command.CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, output)
-	}
-	_, message, _ := strings.Cut(string(output), "AgentError: ")
-	run.recordRefusal("open_study without training_seconds in a sampled study", err, strings.Contains(message, "training_seconds"))
-	return nil
 }
 
 func checkRefusals(analysis *analysis, report reporter) {

@@ -152,10 +152,8 @@ func (trainer *trainingClient) joinAttempts(ctx context.Context, approval client
 	random := trainer.run.newRandom(trainer.name[len(trainer.name)-8:] + approval.Study)
 	study, err := trainer.agent.OpenStudy(ctx, approval)
 	if err == nil {
-		if studies[approval.Study].SamplingRate < 1 {
-			trainer.joinWithoutRehearsal(ctx, approval, study)
-		}
-		err = study.SetTrainingTime(time.Millisecond)
+		// Unsampled studies run as many rounds as they can. A sampled one has fixed send times, and both ways to apply the coins.
+		err = study.SetTiming(client.Timing{SendImmediately: studies[approval.Study].SamplingRate == 1, SkipUnsampled: trainer.index%2 == 0})
 	}
 	for err == nil {
 		var attempt *client.Attempt
@@ -203,13 +201,16 @@ func (trainer *trainingClient) contributeUpdate(ctx context.Context, random *ran
 	gradient := make([]float32, getParameterCount(id.Study))
 	gradient[0] = 5 // clipped to 1
 	err = update.Train(ctx, model, func(_ context.Context, _ *client.Model, update *client.Update) error {
-		for _, patient := range update.GetSampledPatients() {
+		coins := update.GetSamplingCoins()
+		for position, patient := range update.GetPatients() {
 			if err := update.AddGradient(patient, gradient); err != nil {
 				return err
 			}
-			run.mutex.Lock()
-			contribution.SampledCount++
-			run.mutex.Unlock()
+			if coins[position] {
+				run.mutex.Lock()
+				contribution.SampledCount++
+				run.mutex.Unlock()
+			}
 		}
 		return nil
 	})

@@ -15,16 +15,33 @@ var ErrStudyEnded = agent.ErrStudyEnded
 // ErrRevoked means that 'pomona agent revoke' has revoked the study for the configuration that [LoadConfig] read.
 var ErrRevoked = approval.ErrRevoked
 
-// ErrTrainerTooSlow means that the trainer cannot finish before the study's deadline. Nobody was charged.
+// ErrTrainerTooSlow means that the trainer did not finish by its deadline. The error's text says by how much.
 var ErrTrainerTooSlow = agent.ErrTrainerTooSlow
 
-// ErrRehearsalRequired means that an unchecked trainer or evaluator could have its patients charged for no result.
-// Nobody was charged.
-var ErrRehearsalRequired = agent.ErrRehearsalRequired
-
-// ErrTrainerFailing means that the trainer failed or was late in five consecutive attempts, from which the agent dropped out
-// uncharged, or that most sampled patients had no finite result in three or more charged rounds.
+// ErrTrainerFailing means that the trainer failed or was late in five consecutive attempts, or that most sampled patients
+// had no finite result in three or more charged rounds.
 var ErrTrainerFailing = agent.ErrTrainerFailing
+
+// Timing is what a hospital declares about its trainer. The zero value is safe.
+//
+// The service sees when an upload arrives, so the agent fixes that time before the trainer starts.
+type Timing struct {
+	// TrainingTime is the time from the start of the trainer to its deadline, up to [Study.GetTrainingWindow]. The upload leaves 15% to
+	// 30% of it later, however early the trainer returns. Declare three times what a round needs, measured on synthetic records.
+	//
+	// If it is 0, a sampling rate below 1 gets the whole window. A rate of 1 gets 2 s, a third of the window once the trainer has
+	// been late, and all of it once that has happened twice.
+	TrainingTime time.Duration
+	// SkipUnsampled gives the trainer only the sampled patients, which divides its work by about 1 / sampling_rate. It is off by
+	// default, because lateness then depends on the secret sample: a trainer that fails or is late cannot drop out, so the agent
+	// uploads noise, and its patients are charged. Turn it on if the training window is too short for all admitted patients.
+	// See journal/fixed-send-time.md.
+	SkipUnsampled bool
+	// SendImmediately uploads as soon as the trainer returns, and lets it run until uploads close, which saves the rest of
+	// TrainingTime in each round. It is off by default, because the upload's arrival then reveals how long the patients' records
+	// took. Turn it on only for synthetic patients. See journal/fixed-send-time.md.
+	SendImmediately bool
+}
 
 // Agent is one training client. It is safe for concurrent use, and can take part in any number of
 // studies at once. Run at most one Agent for each client certificate.
@@ -59,23 +76,16 @@ type Approval struct {
 	SpecHash [32]byte
 }
 
-// Trainer computes one attempt's gradients. For each of update.GetSampledPatients it calls
-// update.AddGradient, with the gradient at model over all of that patient's records. ctx ends when
-// the result can no longer be uploaded.
+// Trainer computes one attempt's gradients. It calls update.AddGradients, or for each of update.GetPatients calls
+// update.AddGradient with the gradient at model over all of that patient's records. ctx ends at the deadline.
 type Trainer func(ctx context.Context, model *Model, update *Update) error
 
 // Run takes part in every attempt of the approved study with the given patients. It returns nil when
 // the study is complete or stopped. It outlasts pauses, refused attempts, unreachable servers and a
 // change of aggregator, and returns an error only if ctx ends or no retry can succeed.
 //
-// If trainer fails or is late, the error is logged and the agent drops out of that attempt. If the
-// study's sampling rate is below 1 it uploads noise instead, because a dropout could reveal who was
-// sampled. Calls of trainer never overlap. If trainer keeps failing,
-// as a whole or for most patients, Run returns [ErrTrainerFailing].
-//
-// A late trainer's patients are charged at a sampling rate below 1. So such a study requires [WithRehearsal], and an evaluator
-// requires [WithEvaluationRehearsal], unless the shortest training window leaves a second for each patient of the largest
-// likely sample. Otherwise Run returns [ErrRehearsalRequired] before it joins. No check reads a patient's records.
+// If trainer fails or is late, the error is logged and the agent drops out of that attempt, uncharged. [Update.Train] has the
+// rule. Calls of trainer never overlap. If trainer keeps failing, as a whole or for most patients, Run returns [ErrTrainerFailing].
 //
 // Evaluation rounds require [WithEvaluator]. Without it Run fails before it joins, unless only the last
 // round evaluates: it then returns nil after the training rounds.
@@ -114,31 +124,15 @@ func (study *Study) Close() { study.study.Close() }
 // GetSpec returns the approved specification, which the caller must not modify.
 func (study *Study) GetSpec() *pomonav1.StudySpec { return study.study.GetSpec() }
 
-// GetTrainingWindow returns the time that a trainer has if joining lasts until join_timeout, and if it
+// GetTrainingWindow returns the most training time that an attempt allows if joining lasts until join_timeout, and if it
 // closes at once.
 func (study *Study) GetTrainingWindow() (shortest, longest time.Duration) {
 	return study.study.GetTrainingWindow()
 }
 
-// SetTrainingTime declares how long the trainer and the evaluator each need, by a measurement that uses no
-// patient's records and no secret sample. It fails with [ErrTrainerTooSlow] if no attempt leaves a quarter more than that.
-// So does each later attempt that leaves less, in Join if the sampling rate is below 1 and otherwise in AddGradients,
-// and nobody is charged.
-func (study *Study) SetTrainingTime(trainingTime time.Duration) error {
-	return study.study.SetTrainingTime(trainingTime)
-}
-
-// RehearseTraining calls rehearsal, which must do the trainer's work on synthetic records, and makes its
-// duration, with a margin, the training time of training rounds. The model has synthetic weights, and the update is of round 0, with
-// the largest likely sample of patientCount patients. Their indexes count from 0, and identify nobody.
-// It fails unless rehearsal adds a finite gradient for each of them in time.
-func (study *Study) RehearseTraining(ctx context.Context, patientCount int, rehearsal Trainer) error {
-	return study.study.RehearseTraining(ctx, patientCount, rehearsal.adaptToAgent)
-}
-
-// RehearseEvaluation is RehearseTraining for the evaluator and evaluation rounds.
-func (study *Study) RehearseEvaluation(ctx context.Context, patientCount int, rehearsal Trainer) error {
-	return study.study.RehearseEvaluation(ctx, patientCount, rehearsal.adaptToAgent)
+// SetTiming replaces Config.Timing, for the trainer and the evaluator, in the attempts that AwaitAttempt returns afterwards.
+func (study *Study) SetTiming(timing Timing) error {
+	return study.study.SetTiming(agent.Timing(timing))
 }
 
 // Connect creates the agent's daily key and opens its connections to the study's relay or aggregator,
@@ -146,8 +140,8 @@ func (study *Study) RehearseEvaluation(ctx context.Context, patientCount int, re
 func (study *Study) Connect(ctx context.Context) error { return study.study.Connect(ctx) }
 
 // AwaitAttempt blocks until an attempt that this Study has not returned before is open for joining.
-// It follows the study from one aggregator to the next and waits while it is paused. It also waits for a trainer
-// that has been stalled for several rounds to return. It fails with [ErrStudyEnded] after the last round, and with [ErrTrainerFailing].
+// It follows the study from one aggregator to the next and waits while it is paused. It fails with [ErrStudyEnded]
+// after the last round, and with [ErrTrainerFailing].
 func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 	attempt, err := study.study.AwaitAttempt(ctx)
 	if err != nil {
@@ -165,6 +159,10 @@ func (attempt *Attempt) GetID() *pomonav1.AttemptID { return attempt.attempt.Get
 // IsEvaluation reports whether the round releases metrics. Such a round refuses every call that takes
 // gradients or a trainer, and any other round refuses those that take an evaluation or an evaluator.
 func (attempt *Attempt) IsEvaluation() bool { return attempt.attempt.IsEvaluation() }
+
+// IsSampleVisible reports whether the round has a secret sample and Timing.SkipUnsampled is set. The client then does not drop out
+// over its trainer, and whether it joins the next attempt must not depend on the trainer either.
+func (attempt *Attempt) IsSampleVisible() bool { return attempt.attempt.IsSampleVisible() }
 
 // GetScheduledStart returns the start of the attempt's slot, which its retries share, by the
 // aggregator's clock. For a study without a period it is when the attempt opened.
@@ -184,8 +182,7 @@ func (attempt *Attempt) FetchModel(ctx context.Context) (*Model, error) {
 
 // Join names the patients of whom this client has records, and blocks until joining has closed and
 // their allowance is reserved. patients may be empty or in any order; ascending order saves a sort.
-// Where [Agent.Run] requires a rehearsal, Join fails with [ErrRehearsalRequired] unless the Study had a
-// training time for this kind of round when it returned the attempt.
+// The training time starts when it returns, so call FetchModel first.
 func (attempt *Attempt) Join(ctx context.Context, patients []PatientIndex) (*Update, error) {
 	update, err := attempt.attempt.Join(ctx, patients)
 	if err != nil {
@@ -194,8 +191,8 @@ func (attempt *Attempt) Join(ctx context.Context, patients []PatientIndex) (*Upd
 	return &Update{update}, nil
 }
 
-// ContributeUpdate runs all the stages of this attempt, as [Agent.Run] does for each. With a sampling
-// rate below 1, a late trainer may still be running when it returns.
+// ContributeUpdate runs all the stages of this attempt, as [Agent.Run] does for each. A late
+// trainer may still be running when it returns.
 func (attempt *Attempt) ContributeUpdate(ctx context.Context, patients []PatientIndex, trainer Trainer) error {
 	return attempt.attempt.ContributeUpdate(ctx, patients, trainer.adaptToAgent)
 }

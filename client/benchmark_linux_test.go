@@ -149,6 +149,7 @@ func (cluster testCluster) openBenchmarkStudies(b *testing.B, scope string) []*c
 			LedgerAddresses: cluster.ListLedgerAddresses(),
 			RelayAddresses:  cluster.ListRelayAddresses(issued.GetPrincipal()),
 			DiscardAccount:  true,
+			Timing:          client.Timing{SendImmediately: true},
 		})
 		testutil.RequireNoError(b, err)
 		b.Cleanup(agent.Close)
@@ -194,7 +195,7 @@ func runBenchmarkRound(b *testing.B, studies []*client.Study, cohorts [][]client
 
 // submitGradient uploads an update that holds one patient's gradient.
 func submitGradient(ctx context.Context, update *client.Update, gradient []float32) (*client.Receipt, error) {
-	sampled := update.GetSampledPatients()
+	sampled := update.GetPatients()
 	if len(sampled) == 0 {
 		return nil, fmt.Errorf("0 of %d patients were admitted", patientsPerClient)
 	}

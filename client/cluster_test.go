@@ -89,6 +89,7 @@ func (cluster testCluster) addParticipants(t *testing.T, wrapFirst func(http.Rou
 			LedgerAddresses: cluster.ListLedgerAddresses(),
 			Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)),
 			DiscardAccount:  true,
+			Timing:          client.Timing{SendImmediately: true},
 		}
 		if index == 0 {
 			config.WrapTransport = wrapFirst
@@ -150,7 +151,7 @@ func (cluster testCluster) getCommittedUnits(t *testing.T, token client.Token) u
 func addUnitGradients(_ context.Context, model *client.Model, update *client.Update) error {
 	gradient := make([]float32, model.GetParameterCount())
 	gradient[0] = 5
-	for _, patient := range update.GetSampledPatients() {
+	for _, patient := range update.GetPatients() {
 		if err := update.AddGradient(patient, gradient); err != nil {
 			return err
 		}
@@ -362,7 +363,7 @@ func sealFirstAttempt(ctx context.Context, participant participant, approval cli
 func (cluster testCluster) testSecretSample(t *testing.T) {
 	participants := cluster.addParticipants(t, nil)
 	approval := cluster.submitStudy(t, "sampled", 1, 0.5, 4*time.Second)
-	runStudy(t, participants, approval, addUnitGradients, client.WithRehearsal(addUnitGradients))
+	runStudy(t, participants, approval, addUnitGradients, client.WithTiming(client.Timing{TrainingTime: time.Second}))
 	// Sampling and noise have a standard deviation of 0.031 together.
 	if weight := cluster.waitForModel(t, approval.Study, 1).GetWeights()[0]; math.Abs(float64(weight)+0.5) > 0.25 {
 		t.Errorf("weight is %v, expected about -0.5", weight)

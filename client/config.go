@@ -91,6 +91,8 @@ type Config struct {
 	// StrictAccount counts every admitted attempt at its reserved cost, whatever outcome the operator reports.
 	// It excludes DiscardAccount.
 	StrictAccount bool
+	// Timing applies to each study that has no [WithTiming] or [Study.SetTiming].
+	Timing Timing
 	// RelayAddresses are host:port of the hospital's relays. The agent uses one of them for each
 	// study, and calls the aggregator itself while none is running.
 	RelayAddresses []string
@@ -218,6 +220,7 @@ func (config Config) buildAgentOptions() (agent.Options, error) {
 		RelayAddresses:   config.RelayAddresses,
 		WrapTransport:    config.WrapTransport,
 		RetryDelay:       config.RetryDelay,
+		Timing:           agent.Timing(config.Timing),
 		AccountDirectory: accountDirectory,
 		IsAccountStrict:  config.StrictAccount,
 		Logger:           config.Logger,

@@ -3,16 +3,17 @@ package client_test
 import (
 	"context"
 	"log"
+	"time"
 
 	"github.com/pomona-consortium/pomona/client"
 )
 
 // These stand for the hospital's own data and model code.
 var (
-	approval                     client.Approval
-	tokens                       []client.Token
-	readRecords, generateRecords func(client.PatientIndex) [][]float32
-	computeGradient              func(weights []float32, records [][]float32) ([]float32, error)
+	approval        client.Approval
+	tokens          []client.Token
+	readRecords     func(client.PatientIndex) [][]float32
+	computeGradient func(weights []float32, records [][]float32) ([]float32, error)
 )
 
 func ExampleAgent_Run() {
@@ -36,14 +37,12 @@ func ExampleAgent_Run() {
 		log.Fatal(err)
 	}
 	defer agent.Close()
-	newTrainer := func(getRecords func(client.PatientIndex) [][]float32) client.Trainer {
-		return func(ctx context.Context, model *client.Model, update *client.Update) error {
-			return update.AddGradients(ctx, func(_ context.Context, patient client.PatientIndex) ([]float32, error) {
-				return computeGradient(model.GetWeights(), getRecords(patient))
-			})
-		}
+	trainer := func(ctx context.Context, model *client.Model, update *client.Update) error {
+		return update.AddGradients(ctx, func(_ context.Context, patient client.PatientIndex) ([]float32, error) {
+			return computeGradient(model.GetWeights(), readRecords(patient))
+		})
 	}
-	err = agent.Run(ctx, approval, patients, newTrainer(readRecords), client.WithRehearsal(newTrainer(generateRecords)))
+	err = agent.Run(ctx, approval, patients, trainer, client.WithTiming(client.Timing{TrainingTime: 5 * time.Second}))
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -6,21 +6,16 @@ import "github.com/pomona-consortium/pomona/internal/training/agent"
 type RunOption struct{ apply func(*agent.RunOptions) }
 
 // WithEvaluator takes part in evaluation rounds with the given patients, who may differ from those of
-// training rounds. evaluator calls [Update.AddEvaluation] for each of update.GetSampledPatients.
+// training rounds. evaluator calls [Update.AddEvaluations], or [Update.AddEvaluation] for each of update.GetPatients.
 func WithEvaluator(patients []PatientIndex, evaluator Trainer) RunOption {
 	return RunOption{func(options *agent.RunOptions) {
 		options.EvaluationPatients, options.Evaluator = patients, evaluator.adaptToAgent
 	}}
 }
 
-// WithRehearsal makes Run call [Study.RehearseTraining] before it joins, and return its error.
-func WithRehearsal(rehearsal Trainer) RunOption {
-	return RunOption{func(options *agent.RunOptions) { options.Rehearsal = rehearsal.adaptToAgent }}
-}
-
-// WithEvaluationRehearsal makes Run call [Study.RehearseEvaluation] before it joins, and return its error.
-func WithEvaluationRehearsal(rehearsal Trainer) RunOption {
-	return RunOption{func(options *agent.RunOptions) { options.EvaluationRehearsal = rehearsal.adaptToAgent }}
+// WithTiming replaces Config.Timing for this study.
+func WithTiming(timing Timing) RunOption {
+	return RunOption{func(options *agent.RunOptions) { options.Timing = new(agent.Timing(timing)) }}
 }
 
 func collectRunOptions(options []RunOption) (collected agent.RunOptions) {

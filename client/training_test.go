@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -69,7 +68,6 @@ func TestTrainingResults(t *testing.T) {
 	t.Run("small cohort", func(t *testing.T) { cluster.testNoisyRound(t, "small", "far fewer patients") })
 	t.Run("evaluator", cluster.testEvaluator)
 	t.Run("no evaluator", cluster.testNoEvaluator)
-	t.Run("failed rehearsal", cluster.testFailedRehearsal)
 }
 
 // testNoisyRound gives round 2 of 3 either no gradient, or one patient at each of three hospitals.
@@ -133,7 +131,7 @@ func (cluster testCluster) testEvaluator(t *testing.T) {
 	// One admitted patient of each client panics, which must not affect the others.
 	evaluate := func(ctx context.Context, _ *client.Model, update *client.Update) error {
 		return update.AddEvaluations(ctx, func(_ context.Context, patient client.PatientIndex) ([]client.EvaluationRow, error) {
-			if update.GetAttemptID().GetRound() > 0 && patient == update.GetAdmittedPatients()[0] {
+			if patient == update.GetAdmittedPatients()[0] {
 				panic("invalid label")
 			}
 			return []client.EvaluationRow{{Loss: 1, Label: 1, Prediction: 0.9}, {Loss: 2, Label: 0, Prediction: 0.6}}, nil
@@ -146,7 +144,7 @@ func (cluster testCluster) testEvaluator(t *testing.T) {
 		study.participants = study.participants[:clientCount]
 		study.runParticipants(func(ctx context.Context, participant participant) error {
 			evaluator := client.WithEvaluator(participant.patients, evaluate)
-			return participant.agent.Run(ctx, study.approval, nil, addUnitGradients, evaluator, client.WithEvaluationRehearsal(evaluate))
+			return participant.agent.Run(ctx, study.approval, nil, addUnitGradients, evaluator)
 		})
 		models := testutil.Must(study.researcher.ListModels(t.Context(), &pomonav1.ListModelsRequest{Study: name}))
 		page := testutil.Must(study.researcher.ListAttempts(t.Context(), &pomonav1.ListAttemptsRequest{Study: name}))
@@ -174,17 +172,4 @@ func (cluster testCluster) testNoEvaluator(t *testing.T) {
 	if latest := study.getLatestModel().GetModel(); latest.GetVersion() != 1 || latest.GetEvaluation() != nil {
 		t.Errorf("the latest version is %v, expected version 1 without metrics", latest)
 	}
-}
-
-func (cluster testCluster) testFailedRehearsal(t *testing.T) {
-	study := cluster.submitAsResearcher(t, &pomonav1.StudySpec{Name: "rehearsal", RoundCount: 1})
-	expectedErr := errors.New("the synthetic records have the wrong shape")
-	option := client.WithRehearsal(func(context.Context, *client.Model, *client.Update) error { return expectedErr })
-	study.runParticipants(func(ctx context.Context, participant participant) error {
-		err := participant.agent.Run(ctx, study.approval, participant.patients, addUnitGradients, option)
-		if !errors.Is(err, expectedErr) {
-			t.Errorf("Run returned %v, expected %v", err, expectedErr)
-		}
-		return nil
-	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
@@ -21,26 +22,48 @@ func (update *Update) GetAdmittedPatients() []PatientIndex {
 	return update.update.GetAdmittedPatients()
 }
 
-// GetSampledPatients returns, in ascending order, the admitted patients to train on. The caller must
-// not modify the slice. If the sampling rate is below 1, the slice and its length are secret.
-func (update *Update) GetSampledPatients() []PatientIndex { return update.update.GetSampledPatients() }
+// GetPatients returns, in ascending order, the patients whom the trainer must compute. The caller must not modify the slice.
+//
+// These are all admitted patients, and the library adds only the results of those that it has sampled. With
+// Timing.SkipUnsampled they are the sampled ones, and the slice and its length are secret.
+func (update *Update) GetPatients() []PatientIndex { return update.update.GetPatients() }
 
-// AddGradient clips the gradient over all of one sampled patient's records, and adds it. gradient has
+// GetSampledPatients returns GetPatients.
+//
+// Deprecated: Use GetPatients. The result includes unsampled patients unless Timing.SkipUnsampled is set.
+func (update *Update) GetSampledPatients() []PatientIndex { return update.GetPatients() }
+
+// GetSamplingCoins returns, for each of GetPatients, whether the patient is sampled. It is for [Update.AddClippedBatch].
+// The coins are secret, and the trainer must take equally long for either value.
+func (update *Update) GetSamplingCoins() []bool { return update.update.GetSamplingCoins() }
+
+// GetDeadlines returns the middle and the end of the training time. [Update.Train] says how they apply.
+func (update *Update) GetDeadlines() (marginTime, deadline time.Time) {
+	return update.update.GetDeadlines()
+}
+
+// CountUnfinishedPatients returns the number of GetPatients that have neither a result nor a failure.
+func (update *Update) CountUnfinishedPatients() int { return update.update.CountUnfinishedPatients() }
+
+// AddGradient clips the gradient over all of one patient's records, and adds it if the patient is sampled. gradient has
 // the layout of the model's GetWeights, and is not retained. One that is not finite counts as zero.
-// A patient who is not sampled, or was already added, is an error.
+// A patient who is not in GetPatients, or was already added, is an error, as is a call after the deadline.
 func (update *Update) AddGradient(patient PatientIndex, gradient []float32) error {
 	return update.update.AddGradient(patient, gradient)
 }
 
-// AddGradients calls computeGradient for each sampled patient, from at least 16 and at least GOMAXPROCS goroutines,
-// and adds the results. Each call has an equal share of the training window. A patient whose call fails, panics, is
-// late or returns the wrong length is left out, and counted in the log. So no patient's records can make
-// the trainer fail or miss its deadline. A late call is abandoned, and must return when its ctx ends. Until it
-// does, its patient is left out of later rounds. The timeouts allow for four such calls that keep computing.
+// AddFailures reports patients who have no result. They are finished, and count as zero. Never report a patient for being late,
+// which another patient may have caused.
+func (update *Update) AddFailures(patients []PatientIndex) error {
+	return update.update.AddFailures(patients)
+}
+
+// AddGradients calls computeGradient for each of GetPatients, from at least 16 and at least GOMAXPROCS goroutines, and adds the
+// results. A patient whose call fails, panics or returns the wrong length counts as zero, and is counted in the log. One whose call
+// returns [context.DeadlineExceeded] is unfinished.
 //
-// A computeGradient that always fails is noticed only after charged rounds. So at a sampling rate of 1, AddGradients
-// fails with [ErrRehearsalRequired] unless a rehearsal has passed or [Study.SetTrainingTime] was called, and with
-// [ErrTrainerTooSlow] if less time is left than that showed to be necessary.
+// No call has a timeout of its own. AddGradients returns by the deadline, with [ErrTrainerTooSlow] if the rule of [Update.Train] is
+// not met, and abandons the calls in progress. A patient's next call starts only once the abandoned one has returned.
 func (update *Update) AddGradients(
 	ctx context.Context, computeGradient func(ctx context.Context, patient PatientIndex) ([]float32, error),
 ) error {
@@ -52,22 +75,50 @@ func (update *Update) AddGradients(
 // multiclass task both are class indexes. The regression task ignores them.
 type EvaluationRow = evaluation.Row
 
-// AddEvaluation adds the results on all of one sampled patient's records, in an evaluation round. No
-// value in rows is an error. A patient who is not sampled, or was already added, is one.
+// AddEvaluation adds the results on all of one patient's records, in an evaluation round. No
+// value in rows is an error. A patient who is not in GetPatients, or was already added, is one.
 func (update *Update) AddEvaluation(patient PatientIndex, rows []EvaluationRow) error {
 	return update.update.AddEvaluation(patient, rows)
 }
 
 // AddEvaluations is [Update.AddGradients] for an evaluation round. evaluatePatient returns one row for each of the
-// patient's labeled records. A patient without any affects no metric, and is a failure only in a rehearsal.
+// patient's labeled records. A patient without any affects no metric.
 func (update *Update) AddEvaluations(
 	ctx context.Context, evaluatePatient func(ctx context.Context, patient PatientIndex) ([]EvaluationRow, error),
 ) error {
-	return update.update.AddEvaluations(ctx, evaluatePatient)
+	return update.AddEvaluatedPatients(ctx, func(ctx context.Context, patient PatientIndex) (EvaluatedPatient, error) {
+		rows, err := evaluatePatient(ctx, patient)
+		return EvaluatedPatient{Rows: rows}, err
+	})
 }
 
-// AddClippedSum adds the sum of the gradients of patientCount sampled patients. The caller must have
-// clipped each to the study's clip norm: the library can check only the norm of the sum.
+// EvaluatedPatient is a struct with all that an evaluation can use of one patient:
+//   - Rows, as for [Update.AddEvaluation].
+//   - GradientNorm, a *float64: the L2 norm of the patient's gradient before clipping. It gives the clipped fraction, and may be nil.
+//   - Groups, a map[string]string: the patient's value of each attribute of the study's group_by. A patient with no declared value
+//     counts only in the overall figures.
+type EvaluatedPatient = evaluation.Patient
+
+// AddEvaluatedPatient is [Update.AddEvaluation] with the patient's groups and gradient norm.
+func (update *Update) AddEvaluatedPatient(patient PatientIndex, evaluated EvaluatedPatient) error {
+	return update.update.AddEvaluatedPatient(patient, evaluated)
+}
+
+// AddEvaluatedPatients is [Update.AddEvaluations] with each patient's groups and gradient norm.
+func (update *Update) AddEvaluatedPatients(
+	ctx context.Context, evaluatePatient func(ctx context.Context, patient PatientIndex) (EvaluatedPatient, error),
+) error {
+	return update.update.AddEvaluatedPatients(ctx, evaluatePatient)
+}
+
+// AddClippedBatch reports patients as finished, and adds the sum of the gradients of those of them whose [Update.GetSamplingCoins]
+// value is true. The caller must have clipped each to the study's clip norm: the library can check only the norm of the sum.
+func (update *Update) AddClippedBatch(patients []PatientIndex, gradientSum []float64) error {
+	return update.update.AddClippedBatch(patients, gradientSum)
+}
+
+// AddClippedSum is AddClippedBatch for any patientCount of GetPatients. It requires that all are sampled: that the sampling rate is 1,
+// or that Timing.SkipUnsampled is set.
 func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) error {
 	return update.update.AddClippedSum(gradientSum, patientCount)
 }
@@ -79,9 +130,11 @@ func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patient
 	return update.update.AddClippedSumAt(offset, gradientSum, patientCount)
 }
 
-// Train calls trainer under the timing rules of [Agent.Run]. A study whose sampling rate is below 1
-// requires it before Seal: it then returns at a time fixed beforehand, and discards the gradients of
-// a trainer that has failed or not finished, without an error.
+// Train calls trainer, and returns by the deadline. The update is kept if trainer returns nil before then. It is also kept if at the
+// deadline all patients have finished, or all but one had by the middle of the training time. That one counts as zero.
+//
+// Otherwise, or if every one of several patients has failed, the client drops out uncharged and Train returns the cause. With
+// Timing.SkipUnsampled at a sampling rate below 1, Train is required before Seal, and it empties the update instead, without an error.
 func (update *Update) Train(ctx context.Context, model *Model, trainer Trainer) error {
 	return update.update.Train(ctx, model, trainer.adaptToAgent)
 }
@@ -91,7 +144,8 @@ func (update *Update) Evaluate(ctx context.Context, model *Model, evaluator Trai
 	return update.update.Evaluate(ctx, model, evaluator.adaptToAgent)
 }
 
-// Seal encodes the sum, adds this client's noise and masks the result. It succeeds at most once.
+// Seal waits for the deadline, and then encodes the sum, adds this client's noise and masks the result. It succeeds at most once.
+// Without an earlier Train, it first applies Train's rule.
 func (update *Update) Seal(ctx context.Context) (*Upload, error) {
 	return update.SealWithTrace(ctx, nil)
 }
@@ -174,8 +228,8 @@ func (update *Update) EncodeAssignment() []byte { return update.update.GetAssign
 type Upload struct{ upload *agent.Upload }
 
 // Send uploads the update, and returns nil once the aggregator has it in the sum. Every call sends
-// the same bytes, which are added at most once. A call after the deadline still makes one try. If
-// the sampling rate is below 1, Send first waits for a time fixed beforehand. After an error, an
+// the same bytes, which are added at most once. A call after the deadline still makes one try. Send
+// first waits for the send time, which was fixed before training. After an error, an
 // earlier try may still be in the sum: GetUploadCharge of [Ledger] reports whether it was charged,
 // for as long as the round's model version is retained.
 func (upload *Upload) Send(ctx context.Context) error { return upload.upload.Send(ctx) }

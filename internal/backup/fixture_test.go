@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -271,6 +270,7 @@ func (cluster *fixture) startTraining() (cohort []client.Token) {
 		cohort = append(cohort, enrollment.Tokens...)
 		agentConfig := testutil.Must(client.LoadConfig(cluster.GetConfigPath(fmt.Sprintf("agent-%d", number))))
 		agentConfig.Logger = slog.New(slog.DiscardHandler)
+		agentConfig.Timing.SendImmediately = true
 		agent := testutil.Must(client.NewAgent(agentConfig))
 		running.Go(func() {
 			defer agent.Close()
@@ -279,15 +279,7 @@ func (cluster *fixture) startTraining() (cohort []client.Token) {
 				countAgent()
 				return trainModel(ctx, model, update)
 			}
-			runAgent := func() error {
-				return agent.Run(t.Context(), approval, patients, trainRound, client.WithRehearsal(trainModel))
-			}
-			// A rehearsal precedes the first join, and times out if one call waits 0.5 s for a processor.
-			err := runAgent()
-			for retryCount := 0; retryCount < 3 && errors.Is(err, client.ErrTrainerTooSlow) && strings.HasPrefix(err.Error(), "check the trainer"); retryCount++ {
-				t.Logf("the agent of %s repeats its rehearsal: %v", hospital, err)
-				err = runAgent()
-			}
+			err := agent.Run(t.Context(), approval, patients, trainRound)
 			if t.Context().Err() == nil {
 				t.Errorf("the agent of %s returned %v, expected it to run until the test ends", hospital, err)
 			}

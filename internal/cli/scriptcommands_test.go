@@ -84,7 +84,7 @@ func trainStudy(script *testscript.TestScript, _ bool, arguments []string) {
 			defer agent.Close()
 			approval := client.Approval{Study: arguments[0], SpecHash: [32]byte(hash)}
 			return agent.Run(ctx, approval, enrolled.Patients, func(_ context.Context, _ *client.Model, update *client.Update) error {
-				return update.AddClippedSumAt(0, nil, len(update.GetSampledPatients()))
+				return update.AddClippedSumAt(0, nil, len(update.GetPatients()))
 			})
 		})
 	}
@@ -101,7 +101,7 @@ func issueClientConfig(script *testscript.TestScript, hospital string) client.Co
 		identity.IssueOptions{})
 	script.Check(err)
 	config.CertificatePEM, config.PrivateKeyPEM = credential.EncodeCertificatePEM(), credential.EncodePrivateKeyPEM()
-	config.DiscardAccount = true
+	config.DiscardAccount, config.Timing.SendImmediately = true, true
 	return config
 }
 

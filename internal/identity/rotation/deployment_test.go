@@ -85,11 +85,12 @@ func (consortium *consortium) startAgent(hospital string) {
 			consortium.approval,
 			enrolled.Patients,
 			func(ctx context.Context, _ *client.Model, update *client.Update) error {
-				if err := update.AddClippedSumAt(0, nil, len(update.GetSampledPatients())); err != nil {
+				if err := update.AddClippedSumAt(0, nil, len(update.GetPatients())); err != nil {
 					return err
 				}
 				return transport.Sleep(ctx, 200*time.Millisecond)
 			},
+			client.WithTiming(client.Timing{SendImmediately: true}),
 		)
 	})
 }

@@ -87,6 +87,7 @@ func (demo *demo) newTrainingClient(hospitalName, clientName string) (*trainingC
 	}
 	// The patients are synthetic, and the demo leaves no file.
 	config.DiscardAccount = true
+	config.Timing.TrainingTime = demo.UploadTimeout / 2
 	// The table of rounds already counts the dropouts that an agent would log.
 	if !slog.Default().Enabled(context.Background(), slog.LevelDebug) {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -111,15 +112,9 @@ func (trainingClient *trainingClient) computeGradients(ctx context.Context, mode
 		return errSimulatedDropout
 	}
 	weights := viewNetwork(model.GetWeights())
-	gradient := make([]float32, model.GetParameterCount())
-	for _, patient := range update.GetSampledPatients() {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
+	return update.AddGradients(ctx, func(_ context.Context, patient client.PatientIndex) ([]float32, error) {
+		gradient := make([]float32, model.GetParameterCount())
 		weights.computeGradient(gradient, trainingClient.records[patient])
-		if err := update.AddGradient(patient, gradient); err != nil {
-			return err
-		}
-	}
-	return nil
+		return gradient, nil
+	})
 }

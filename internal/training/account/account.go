@@ -179,7 +179,7 @@ func (account *Account) checkAllowance(state *state, stored *entry, costUnits []
 func (account *Account) SelectPatients(
 	ctx context.Context, attempt Attempt, patients []patient.Index,
 ) ([]patient.Index, error) {
-	if err := account.settleFromSummary(attempt); err != nil {
+	if err := cmp.Or(account.settleFromSummary(attempt), account.releaseAbandonedUploads(attempt.ID)); err != nil {
 		return nil, err
 	}
 	var selected selection
@@ -237,7 +237,8 @@ func (hold Hold) Release() error {
 	return hold.account.applySettlement(&statev1.UploadSettlement{UploadId: hold.uploadID, Unsent: true})
 }
 
-// WaitUntilDurable returns nil once the hold is on disk. A Hold that no account returned has nothing to wait for.
+// WaitUntilDurable returns nil once the hold is on disk. From then on, a strict account pays for it whatever the outcome. A Hold
+// that no account returned has nothing to wait for.
 func (hold Hold) WaitUntilDurable() error {
 	if hold.syncOnce == nil {
 		return nil
@@ -285,17 +286,23 @@ func (account *Account) tryHold(attempt Attempt, admission Admission, canDefer b
 		upload := &statev1.PendingUpload{
 			Id: hold.uploadID, Attempt: attempt.ID, Client: account.options.Client, RosterIndex: admission.RosterIndex,
 			WorstCaseUnits: selected.costUnits, TimeUnixMs: time.Now().UnixMilli(), LedgerPolicyIds: state.ledgerPolicyIDs,
+			IsUnmasked: account.options.IsStrict,
 		}
 		upload.BestCaseUnits, err = state.computeCosts(admission.MaxNoiseMultiplier, attempt.SamplingRate)
 		if err != nil {
 			return nil, err
 		}
 		upload.PatientList, err = patient.EncodeList(hold.Patients)
-		settlements := state.listRollbackSettlements(upload)
-		return &statev1.AccountRecord{Settlements: settlements, Uploads: []*statev1.PendingUpload{upload}}, err
+		record := state.buildSettlementRecord(state.listRollbackSettlements(upload)...)
+		record.Uploads = []*statev1.PendingUpload{upload}
+		return record, err
 	})
 	if err != nil || len(hold.Patients) == 0 {
 		return Hold{}, blocking, err
+	}
+	if account.options.IsStrict {
+		hold.syncOnce = sync.OnceValue(func() error { return account.recordMasking(hold.uploadID) })
+		return hold, nil, nil
 	}
 	hold.syncOnce = sync.OnceValue(account.store.syncFile)
 	go func() { _ = hold.WaitUntilDurable() }()

@@ -149,10 +149,10 @@ func TestAllowanceAndReconciliationOnCluster(t *testing.T) {
 				defer agent.Close()
 				countPatients := func(_ context.Context, _ *client.Model, update *client.Update) error {
 					position := studyNumber*roundCount + update.GetAttemptID().GetRound() - 1
-					patientCounts[number][position] = len(update.GetSampledPatients())
+					patientCounts[number][position] = len(update.GetPatients())
 					return update.AddClippedSum(make([]float64, 4), patientCounts[number][position])
 				}
-				return agent.Run(ctx, approval, hospital.patients, countPatients)
+				return agent.Run(ctx, approval, hospital.patients, countPatients, client.WithTiming(client.Timing{SendImmediately: true}))
 			})
 		}
 		testutil.RequireNoError(t, group.Wait())

@@ -127,5 +127,9 @@ func makeCommit(round uint64, costUnits ...uint64) *pomonav1.CommitSummary {
 func joinAttempt(t testing.TB, account *Account, attempt Attempt, patients ...patient.Index) Hold {
 	testutil.Must(account.SelectPatients(t.Context(), attempt, patients))
 	admission := Admission{Patients: patients, MaxNoiseMultiplier: testNoiseMultiplier * math.Sqrt2}
-	return testutil.Must(account.HoldAllowance(attempt, admission))
+	hold := testutil.Must(account.HoldAllowance(attempt, admission))
+	if account.options.IsStrict {
+		testutil.RequireNoError(t, hold.WaitUntilDurable())
+	}
+	return hold
 }

@@ -66,7 +66,7 @@ func (account *Account) settleFromSummary(attempt Attempt) error {
 		if settlements == nil {
 			return nil, nil
 		}
-		return &statev1.AccountRecord{Settlements: settlements}, nil
+		return state.buildSettlementRecord(settlements...), nil
 	})
 }
 
@@ -186,6 +186,6 @@ func (account *Account) applySettlement(settlement *statev1.UploadSettlement) er
 		if state.uploads[settlement.UploadId] == nil {
 			return nil, nil
 		}
-		return &statev1.AccountRecord{Settlements: []*statev1.UploadSettlement{settlement}}, nil
+		return state.buildSettlementRecord(settlement), nil
 	})
 }

@@ -49,6 +49,8 @@ type Options struct {
 	IsAccountStrict  bool
 	// Approvals, if set, ends the participation in a study that it shows as revoked.
 	Approvals *approval.Store
+	// Timing applies to each study until its SetTiming.
+	Timing Timing
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -63,7 +65,7 @@ type Agent struct {
 	retryPolicy             transport.RetryPolicy
 	logger                  *slog.Logger
 	account                 *account.Account // nil without an AccountDirectory
-	isAccountStrict         bool
+	timing                  Timing
 	approvals               *approval.Store // may be nil
 	closeOnce               sync.Once
 
@@ -91,7 +93,11 @@ func New(options Options) (*Agent, error) {
 	if principal.Role != identity.RoleClient {
 		return nil, fmt.Errorf("certificate is for %s, expected role %s", principal, identity.RoleClient)
 	}
+	if err := options.Timing.validate(); err != nil {
+		return nil, err
+	}
 	agent := &Agent{
+		timing:        options.Timing,
 		shared:        options.Shared,
 		site:          options.Shared.acquireSite(options),
 		identity:      options.Identity,

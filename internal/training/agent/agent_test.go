@@ -107,17 +107,17 @@ func TestUpdateHoldsEachSampledPatientOnce(t *testing.T) {
 		4,
 		8,
 	}; !slices.Equal(update.GetAdmittedPatients(), expected) ||
-		!slices.Equal(update.GetSampledPatients(), expected) {
-		t.Fatalf("admitted %v and sampled %v, expected %v", update.GetAdmittedPatients(), update.GetSampledPatients(), expected)
+		!slices.Equal(update.GetPatients(), expected) {
+		t.Fatalf("admitted %v and sampled %v, expected %v", update.GetAdmittedPatients(), update.GetPatients(), expected)
 	}
 	clippedSum := append([]float64{0.25}, make([]float64, testParameterCount-1)...)
-	expectError(t, update.AddGradient(3, makeGradient(1)), "not among the sampled")
+	expectError(t, update.AddGradient(3, makeGradient(1)), "not among the update's patients")
 	expectError(t, update.AddGradient(2, []float32{1}), "gradient length is 1")
 	mustSucceed(t, update.AddGradient(2, makeGradient(1000)))
 	expectError(t, update.AddGradient(2, makeGradient(1)), "already added")
-	expectError(t, update.AddClippedSum(clippedSum, 3), "more patients than were sampled")
+	expectError(t, update.AddClippedSum(clippedSum, 3), "more patients than GetPatients lists")
 	mustSucceed(t, update.AddClippedSum(clippedSum, 2))
-	expectError(t, update.AddGradient(4, makeGradient(1)), "more patients than were sampled")
+	expectError(t, update.AddGradient(4, makeGradient(1)), "more patients than GetPatients lists")
 
 	var trace Trace
 	_, err = update.Seal(t.Context(), &trace)
@@ -155,7 +155,7 @@ func TestSendRepeatsIdenticalBytes(t *testing.T) {
 	expectError(t, upload.Send(t.Context()), "closed")
 }
 
-func TestSecretSampleUploadsOnSchedule(t *testing.T) {
+func TestTrainerThatSkipsUnsampledPatientsUploadsOnSchedule(t *testing.T) {
 	patients := make([]patient.Index, 400)
 	for position := range patients {
 		patients[position] = patient.Index(2 * position)
@@ -171,16 +171,16 @@ func TestSecretSampleUploadsOnSchedule(t *testing.T) {
 		{"nobody sampled", 1e-12, func(context.Context) error { return nil }, true},
 		{"error", 0.5, func(context.Context) error { return errors.New("failed") }, false},
 		{"panic", 0.5, func(context.Context) error { panic("failed") }, false},
-		{"no return", 0.5, func(context.Context) error { <-t.Context().Done(); return nil }, false},
+		{"no return", 0.5, func(context.Context) error { <-t.Context().Done(); return nil }, true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
 			fixture := newFixture(t, testCase.samplingRate)
-			fixture.uploadWindow = 2 * time.Second
+			fixture.timing, fixture.uploadWindow = Timing{SkipUnsampled: true}, 2*time.Second
 			startTime := time.Now()
 			update, err := fixture.joinAttempt(fixture.newAgent("a"), patients...)
 			mustSucceed(t, err)
-			sampled := update.GetSampledPatients()
+			sampled := update.GetPatients()
 			// Eight standard deviations at rate 0.5.
 			if expected := testCase.samplingRate * float64(len(patients)); math.Abs(float64(len(sampled))-expected) > 80 {
 				t.Errorf("sampled %d patients, expected about %v", len(sampled), expected)
@@ -218,9 +218,9 @@ func TestSecretSampleUploadsOnSchedule(t *testing.T) {
 
 func TestSecretSampleRefusesShortWindow(t *testing.T) {
 	fixture := newFixture(t, 0.5)
-	fixture.uploadWindow = 499 * time.Millisecond
+	fixture.timing, fixture.uploadWindow = Timing{SkipUnsampled: true}, 499*time.Millisecond
 	_, err := fixture.joinAttempt(fixture.newAgent("a"), 2)
-	expectError(t, err, "expected at least 500ms")
+	expectError(t, err, "expected at least 325ms")
 }
 
 func TestHospitalSharesLookupsAndKeys(t *testing.T) {

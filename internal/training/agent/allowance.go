@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -23,7 +22,6 @@ func (agent *Agent) openAccount(options Options) (err error) {
 		}
 		return nil
 	}
-	agent.isAccountStrict = options.IsAccountStrict
 	principal, manifest := agent.identity.GetPrincipal(), agent.identity.GetManifest()
 	agent.account, err = account.Open(account.Options{
 		Path:   account.BuildPath(options.AccountDirectory, manifest.DeploymentID, principal.Hospital),
@@ -58,30 +56,23 @@ func computeMaxNoiseMultiplier(assignment *secagg.Assignment) (float64, error) {
 	return context.Parameters.ComputeEffectiveNoiseMultiplier(int(context.ClientCount - context.LargestHospitalSize))
 }
 
-// holdAllowance records the admitted patients in the agent's account.
+// holdAllowance records all admitted patients in the agent's account, or fails.
 func (attempt *Attempt) holdAllowance(assignment *secagg.Assignment, admitted []patient.Index) (account.Hold, error) {
 	if attempt.agent.account == nil {
-		return account.Hold{Patients: admitted}, nil
+		return account.Hold{}, nil
 	}
 	maxNoiseMultiplier, err := computeMaxNoiseMultiplier(assignment)
 	if err != nil {
 		return account.Hold{}, err
 	}
-	return attempt.agent.account.HoldAllowance(attempt.describeForAccount(), account.Admission{
+	hold, err := attempt.agent.account.HoldAllowance(attempt.describeForAccount(), account.Admission{
 		Patients: admitted, RosterIndex: assignment.ClientIndex, MaxNoiseMultiplier: maxNoiseMultiplier,
 	})
-}
-
-// discardAbandonedUpdate releases the hold of the last result of Join, if it is unsealed and precedes the attempt next.
-// A nil next follows every attempt.
-func (study *Study) discardAbandonedUpdate(next *pomonav1.AttemptID) {
-	update := study.stagedUpdate.Load()
-	if update == nil {
-		return
+	if err != nil || len(hold.Patients) == len(admitted) {
+		return hold, err
 	}
-	id := update.attempt.GetID()
-	if next == nil || id.GetRound() < next.GetRound() || id.GetRound() == next.GetRound() && id.GetAttempt() < next.GetAttempt() {
-		update.discardUnsealed()
-		study.stagedUpdate.CompareAndSwap(update, nil)
-	}
+	// The ledger charges all admitted patients of a client or none. The next join does not name the omitted ones.
+	err = fmt.Errorf("the account allows %d of %d admitted patients, because another update has taken the others since the join",
+		len(hold.Patients), len(admitted))
+	return account.Hold{}, errors.Join(err, hold.Release())
 }

@@ -9,6 +9,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -80,7 +81,7 @@ func TestStrictAccountDoesNotPayForUnsealedUpdate(t *testing.T) {
 	}
 }
 
-// The first update is abandoned for the next attempt, and the second by Close.
+// The first update is abandoned for the next attempt, and the second with its Study.
 func TestStrictAccountDoesNotPayForStagedDropout(t *testing.T) {
 	fixture := newFixture(t, 1)
 	fixture.Ledger = policyLedger{}
@@ -129,7 +130,6 @@ func TestFailedTrainReleasesAStrictHold(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: the account's file does not record whether an update was masked.
 func TestStrictAccountDoesNotPayForExitBeforeSeal(t *testing.T) {
 	fixture, options := newFixture(t, 1), Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}
 	fixture.Ledger = policyLedger{}
@@ -142,18 +142,63 @@ func TestStrictAccountDoesNotPayForExitBeforeSeal(t *testing.T) {
 		fixture.announcement.Attempt.Round++
 		fixture.announcement.Model.Version++
 	}
-	if len(admitted) > 0 {
-		t.Fatal("the second agent admitted the patient: make this the expected result and delete the known issue")
+	if len(admitted) == 0 {
+		t.Error("the first agent's unmasked update has used the allowance")
 	}
-	t.Skip("expected failure: the first agent's unmasked update has used the allowance")
 }
 
-// This test shows an open bug, and is expected to fail: with a secret sample, runTrainer does not discard the update.
+// abortingLedger reports every attempt as uncharged.
+type abortingLedger struct{ policyLedger }
+
+func (abortingLedger) GetUploadCharge(context.Context, *pomonav1.GetUploadChargeRequest) (*pomonav1.GetUploadChargeResponse, error) {
+	return &pomonav1.GetUploadChargeResponse{State: pomonav1.ChargeState_CHARGE_STATE_UNCHARGED}, nil
+}
+
+func makeOtherAttempt() account.Attempt {
+	return account.Attempt{ID: &pomonav1.AttemptID{Study: "other", Round: 1, Attempt: 1}, NoiseMultiplier: 1, SamplingRate: 1}
+}
+
+func TestStrictAccountPaysOnlyForAMaskedUpdateThatAnotherStudySettles(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		fixture := newFixture(t, 1)
+		fixture.Ledger = abortingLedger{}
+		agent := fixture.newAgent("a")
+		mustSucceed(t, agent.openAccount(Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}))
+		update := testutil.Must(fixture.joinAttempt(agent, 2))
+		if isSealed {
+			testutil.Must(update.Seal(t.Context(), nil))
+		}
+		if selected := testutil.Must(agent.account.SelectPatients(t.Context(), makeOtherAttempt(), []patient.Index{2})); (len(selected) == 0) != isSealed {
+			t.Errorf("another study selects %v after an update with isSealed %t, expected the patient only if that is false", selected, isSealed)
+		}
+		if !isSealed {
+			_, err := update.Seal(t.Context(), nil)
+			expectError(t, err, "has released the hold")
+		}
+	}
+}
+
 func TestCanceledSampledTrainReleasesAStrictHold(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if !hasHoldAfterJoin(t, 0.99, func(update *Update) { expectError(t, update.Train(ctx, nil, awaitDeadline), "canceled") }) {
-		t.Fatal("the hold was released: make this the expected result and delete the known issue")
+	if hasHoldAfterJoin(t, 0.99, func(update *Update) { expectError(t, update.Train(ctx, nil, waitForDeadline), "canceled") }) {
+		t.Error("the account has the hold after Train was canceled")
 	}
-	t.Skip("expected failure: the account has the hold after Train was canceled")
+}
+
+// Both joins name patient 2, who has one round left in the strict account, and the ledger admits them to both.
+func TestStrictAccountOmitsNoAdmittedPatient(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.Ledger = policyLedger{}
+	agent, patients := fixture.newAgent("a"), []patient.Index{2, 4}
+	mustSucceed(t, agent.openAccount(Options{AccountDirectory: t.TempDir() + "/account", IsAccountStrict: true}))
+	fixture.editRound = func(*secagg.Context, *secagg.RosterEntry) {
+		selected := testutil.Must(agent.account.SelectPatients(t.Context(), makeOtherAttempt(), patients[:1]))
+		testutil.Must(agent.account.HoldAllowance(makeOtherAttempt(), account.Admission{Patients: selected, MaxNoiseMultiplier: 2}))
+	}
+	_, err := fixture.joinAttempt(agent, patients...)
+	expectError(t, err, "allows 1 of 2 admitted patients")
+	if admitted := testutil.Must(fixture.joinAttempt(agent, patients...)).GetAdmittedPatients(); !slices.Equal(admitted, patients[1:]) {
+		t.Errorf("the next join admitted %v, expected %v", admitted, patients[1:])
+	}
 }

@@ -36,15 +36,13 @@ type Study struct {
 	// returned is the announcement that AwaitAttempt returned last.
 	returned           atomic.Pointer[announcement]
 	trainer, evaluator trainerState
-	stall              stallMonitor
-	closeOnce          sync.Once
-	// stagedUpdate is the last result of Join, if the account is strict. The ledger's outcome settles any other account.
-	stagedUpdate atomic.Pointer[Update]
+	// timing is nil until SetTiming.
+	timing    atomic.Pointer[Timing]
+	closeOnce sync.Once
 }
 
 // Close frees the study's cached model, unless another Study of the hospital is open.
 func (study *Study) Close() {
-	study.discardAbandonedUpdate(nil)
 	study.closeOnce.Do(study.feed.releaseStudy)
 }
 
@@ -86,14 +84,9 @@ func (study *Study) Connect(ctx context.Context) error {
 	)
 }
 
-// AwaitAttempt blocks until a new attempt is open for joining, and the trainer is not stalled.
+// AwaitAttempt blocks until a new attempt is open for joining.
 func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 	attempt, err := study.awaitJoinableAttempt(ctx)
-	if err == nil {
-		study.discardAbandonedUpdate(attempt.GetID())
-	} else if errors.Is(err, ErrStudyEnded) {
-		study.discardAbandonedUpdate(nil)
-	}
 	if err := cmp.Or(err, study.agent.approvals.CheckRevocation(study.feed.study.Name)); err != nil {
 		return nil, fmt.Errorf("await an attempt of study %q: %w", study.feed.study.Name, err)
 	}
@@ -101,7 +94,7 @@ func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 }
 
 func (study *Study) awaitJoinableAttempt(ctx context.Context) (*Attempt, error) {
-	if err := cmp.Or(study.trainer.failures.checkDropouts(), study.evaluator.failures.checkDropouts()); err != nil {
+	if err := cmp.Or(study.trainer.failures.checkAttempts(), study.evaluator.failures.checkAttempts()); err != nil {
 		return nil, err
 	}
 	for {
@@ -116,21 +109,17 @@ func (study *Study) awaitJoinableAttempt(ctx context.Context) (*Attempt, error) 
 		}
 		attempt := study.newAttempt(latest)
 		err := cmp.Or(attempt.checkPatientFailures(ctx, &study.trainer.failures), attempt.checkPatientFailures(ctx, &study.evaluator.failures))
-		if returned := study.findStalledCall(); err == nil && returned != nil {
-			if err := study.waitForStalledCall(ctx, returned); err != nil {
-				return nil, err
-			}
-		} else if study.returned.CompareAndSwap(previous, latest) || err != nil {
+		if study.returned.CompareAndSwap(previous, latest) || err != nil {
 			return attempt, err
 		}
 	}
 }
 
 func (study *Study) newAttempt(announced *announcement) *Attempt {
-	attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: announced, stall: &study.stall, stagedUpdate: &study.stagedUpdate}
+	attempt := &Attempt{agent: study.agent, feed: study.feed, announcement: announced}
 	attempt.isEvaluation = evaluation.IsEvaluationRound(study.GetSpec(), attempt.GetID().GetRound())
 	attempt.trainer = study.selectTrainer(attempt.isEvaluation)
-	attempt.trainerTiming = *cmp.Or(attempt.trainer.timing.Load(), &trainerTiming{})
+	attempt.timing = *cmp.Or(study.timing.Load(), &study.agent.timing)
 	if announced.relay.isUsable() {
 		attempt.relay = announced.relay
 	}
@@ -143,11 +132,9 @@ type Attempt struct {
 	feed         *feed
 	announcement *announcement
 	isEvaluation bool
-	// trainer and trainerTiming are the study's values for this kind of round. The timing may be zero.
+	// trainer is the study's state for this kind of round.
 	trainer *trainerState
-	trainerTiming
-	stall        *stallMonitor
-	stagedUpdate *atomic.Pointer[Update]
+	timing  Timing
 	// relay gets the first try of each call, unless it is nil.
 	relay *relaySession
 }
@@ -223,9 +210,6 @@ func (attempt *Attempt) runDuringTenure(ctx context.Context, function func(conte
 // check has passed and every key is cached, so nothing before the upload needs the network.
 func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Update, error) {
 	update, err := attempt.joinRoster(ctx, patients)
-	if err == nil && attempt.agent.isAccountStrict {
-		attempt.stagedUpdate.Store(update)
-	}
 	return update, attempt.wrapError("join", err)
 }
 
@@ -237,11 +221,6 @@ func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index
 	patientList, err := patient.EncodeList(patients)
 	if err != nil {
 		return attempt.joinRoster(ctx, sortPatients(patients))
-	}
-	if !attempt.isPatientTimeKnown() {
-		if err := CheckDefaultTrainingTime(attempt.feed.spec.StudySpec, len(patients)); err != nil {
-			return nil, err
-		}
 	}
 	key, err := attempt.agent.getEpochKey(attempt.announcement.GetEpoch())
 	if err != nil {

@@ -13,12 +13,11 @@ import (
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
-// This file ends the participation of a trainer that is always late or failing. The service sees that, so the decision
-// uses only noised counts of charged attempts, and dropouts at a sampling rate of 1, which must depend on no record.
-// docs/privacy-officer/privacy.md has the argument.
+// This file ends the participation of a trainer that keeps failing. The service sees that, so the decision uses only failures of the
+// whole trainer, and noised counts of failed patients in charged attempts. docs/privacy-officer/privacy.md has the argument.
 const (
-	// maxDropoutCount is the number of consecutive attempts at a sampling rate of 1 whose trainer may fail.
-	maxDropoutCount = 5
+	// maxFailedAttemptCount is the number of consecutive attempts whose trainer may fail or be late.
+	maxFailedAttemptCount = 5
 	// maxFailureScore is the threshold of a CUSUM test. If no patient fails, a round reaches it with probability e^-21.
 	maxFailureScore = 21
 	// maxScoreIncrement makes the test take at least three rounds.
@@ -30,15 +29,12 @@ const (
 )
 
 // ErrTrainerFailing means that the trainer failed or was late in several rounds, as a whole or for most patients.
-var ErrTrainerFailing = errors.New("the trainer keeps failing or is late: its log has the cause")
+var ErrTrainerFailing = errors.New("the trainer keeps failing")
 
 // failureCount is the number of sampled patients without a finite result in one sealed update.
 type failureCount struct {
 	attemptID   *pomonav1.AttemptID
 	rosterIndex int
-	// callReturned and isStalled are the result of stallMonitor.getCall after the update's training deadline.
-	callReturned <-chan struct{}
-	isStalled    bool
 	// patientCount is secret. The following fields depend on no record and no sampling coin.
 	patientCount, admittedCount      int
 	samplingRate, maxNoiseMultiplier float64
@@ -46,45 +42,35 @@ type failureCount struct {
 
 // failureMonitor follows one kind of round of one Study. It is safe for concurrent use.
 type failureMonitor struct {
-	mutex        sync.Mutex // guards the fields below
-	dropoutCount int
+	mutex sync.Mutex // guards the fields below
+	// failedAttemptCount is of consecutive attempts, and lastErr is the cause of the last one.
+	failedAttemptCount int
+	lastErr            error
 	// pending is of the last update, whose outcome the next round's announcement gives.
 	pending *failureCount
 	score   float64
 }
 
-// recordTrainerResult counts a visible dropout.
+// recordTrainerResult takes nil for an attempt whose update has the trainer's results.
 func (monitor *failureMonitor) recordTrainerResult(err error) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if err == nil {
-		monitor.dropoutCount = 0
+	if monitor.lastErr = err; err == nil {
+		monitor.failedAttemptCount = 0
 	} else {
-		monitor.dropoutCount++
+		monitor.failedAttemptCount++
 	}
 }
 
-// computeSufficientWindow returns the training window below which lateness is no fault of the trainer, because an absent client or a
-// slow download has shortened it. It depends on no record.
-func (attempt *Attempt) computeSufficientWindow() time.Duration {
-	shortest, longest := computeTrainingWindow(attempt.feed.spec.StudySpec)
-	// A window below this one means that joining lasted until about join_timeout.
-	window := shortest + (longest-shortest)/10
-	if attempt.trainingTime == 0 {
-		return window
-	}
-	return max(attempt.trainingTime, min(window, time.Duration(callTimeMargin*float64(attempt.trainingTime))))
-}
-
-// checkDropouts restarts the count when it fails, so that a caller may try again.
-func (monitor *failureMonitor) checkDropouts() error {
+// checkAttempts restarts the count when it fails, so that a caller may try again.
+func (monitor *failureMonitor) checkAttempts() error {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if monitor.dropoutCount < maxDropoutCount {
+	if monitor.failedAttemptCount < maxFailedAttemptCount {
 		return nil
 	}
-	monitor.dropoutCount = 0
-	return fmt.Errorf("dropped out of %d consecutive attempts, uncharged: %w", maxDropoutCount, ErrTrainerFailing)
+	monitor.failedAttemptCount = 0
+	return fmt.Errorf("%w, in %d consecutive attempts: %w", ErrTrainerFailing, maxFailedAttemptCount, monitor.lastErr)
 }
 
 // recordFailures requires update.mutex and an accumulator.
@@ -94,13 +80,11 @@ func (update *Update) recordFailures() error {
 		return err
 	}
 	attempt, accumulator := update.attempt, update.accumulator
-	callReturned, isStalled := attempt.stall.getCall()
 	monitor := &attempt.trainer.failures
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	monitor.pending = &failureCount{
 		attemptID: attempt.GetID(), rosterIndex: int(update.assignment.ClientIndex),
-		callReturned: callReturned, isStalled: isStalled,
 		patientCount:  len(update.sampled) - accumulator.GetPatientCount() + accumulator.GetNonFiniteCount(),
 		admittedCount: len(update.admitted),
 		samplingRate:  attempt.getMechanism().SamplingRate, maxNoiseMultiplier: maxNoiseMultiplier,
@@ -125,9 +109,7 @@ func (attempt *Attempt) checkPatientFailures(ctx context.Context, monitor *failu
 	if !found || !attempt.isCharged(ctx, count) {
 		return nil
 	}
-	increment, err := monitor.addChargedCount(count)
-	attempt.stall.addScore(count.callReturned, increment)
-	return err
+	return monitor.addChargedCount(count)
 }
 
 // isCharged reports false for an unknown outcome.
@@ -137,8 +119,8 @@ func (attempt *Attempt) isCharged(ctx context.Context, count failureCount) bool 
 		survivors := roundwire.PositionMask(commit.GetSurvivorMask())
 		return commit.GetAttempt() == id.GetAttempt() && count.rosterIndex < 8*len(survivors) && survivors.HasPosition(count.rosterIndex)
 	}
-	// Only with a secret sample can a trainer be charged and also be too late for the next announcement.
-	if count.samplingRate == 1 || attempt.GetID().GetRound() == id.GetRound()+1 {
+	// Only a trainer that sees the sample is charged for its failure, and can then also be too late for the next announcement.
+	if !attempt.IsSampleVisible() || attempt.GetID().GetRound() == id.GetRound()+1 {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(time.Until(attempt.GetJoinDeadline())/4, accountWaitTimeout))
@@ -148,28 +130,24 @@ func (attempt *Attempt) isCharged(ctx context.Context, count failureCount) bool 
 	return charge.GetState() == pomonav1.ChargeState_CHARGE_STATE_CHARGED
 }
 
-// addChargedCount adds to the score the log likelihood ratio of "every patient fails" to "none fails", and returns
-// that increment. It restarts the test when it fails.
-func (monitor *failureMonitor) addChargedCount(count failureCount) (increment float64, err error) {
+// addChargedCount adds to the score the log likelihood ratio of "every patient fails" to "none fails".
+// It restarts the test when it fails.
+func (monitor *failureMonitor) addChargedCount(count failureCount) error {
 	noisedCount, deviation, err := addCountNoise(count.patientCount, count.maxNoiseMultiplier)
 	if err != nil || math.IsInf(deviation, 1) {
-		return 0, err
+		return err
 	}
 	meanSampleSize := count.samplingRate * float64(count.admittedCount)
 	variance := deviation*deviation + meanSampleSize*(1-count.samplingRate)
-	increment = min(meanSampleSize*(noisedCount-meanSampleSize/2)/variance, maxScoreIncrement)
+	increment := min(meanSampleSize*(noisedCount-meanSampleSize/2)/variance, maxScoreIncrement)
 
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	score := max(0, monitor.score+increment)
-	if count.isStalled {
-		score = min(score, max(monitor.score, maxStalledFailureScore))
-	}
-	if monitor.score = score; score < maxFailureScore {
-		return increment, nil
+	if monitor.score = max(0, monitor.score+increment); monitor.score < maxFailureScore {
+		return nil
 	}
 	monitor.score = 0
-	return increment, fmt.Errorf("most sampled patients had no finite result in the last rounds, which were charged: %w", ErrTrainerFailing)
+	return fmt.Errorf("%w: most sampled patients had no finite result in the last rounds, which were charged", ErrTrainerFailing)
 }
 
 // addCountNoise adds a discrete Gaussian whose deviation is at least countNoiseMargin times noiseMultiplier. The

@@ -54,6 +54,7 @@ type fixture struct {
 	releasedFiles sync.Map
 
 	// A test may change these fields before its first call.
+	timing         Timing
 	weights        []byte
 	announcement   *pomonav1.AttemptAnnouncement
 	uploadWindow   time.Duration
@@ -92,6 +93,7 @@ func newSizedFixture(t *testing.T, samplingRate float64, parameterCount int) *fi
 	fixture := &fixture{
 		t:            t,
 		deployment:   identitytest.NewDeployment(t, identity.DeploymentOptions{}),
+		timing:       Timing{SendImmediately: true},
 		uploadWindow: time.Minute,
 		uploads:      make(chan receivedUpload, 16),
 	}
@@ -173,6 +175,7 @@ func (fixture *fixture) newAgent(name string) *Agent {
 			Identity: local,
 			Dialer:   transport.NewDialer(local, nil),
 			Ledger:   fixture,
+			Timing:   fixture.timing,
 			Logger:   slog.New(slog.DiscardHandler),
 		},
 	)
@@ -186,7 +189,6 @@ func (fixture *fixture) waitForAttempt(agent *Agent) (*Attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	mustSucceed(fixture.t, study.SetTrainingTime(time.Nanosecond))
 	return study.AwaitAttempt(fixture.t.Context())
 }
 

@@ -26,8 +26,8 @@ type RunOptions struct {
 	// Evaluator and EvaluationPatients serve evaluation rounds.
 	Evaluator          Trainer
 	EvaluationPatients []patient.Index
-	// Rehearsal and EvaluationRehearsal are the trainer and the evaluator on synthetic records.
-	Rehearsal, EvaluationRehearsal Trainer
+	// Timing, if set, replaces the agent's.
+	Timing *Timing
 }
 
 // Run takes part in every attempt of a study until it ends. It returns once no call of trainer is
@@ -41,6 +41,11 @@ func (agent *Agent) Run(
 		return err
 	}
 	defer study.Close()
+	if options.Timing != nil {
+		if err := study.SetTiming(*options.Timing); err != nil {
+			return err
+		}
+	}
 	// Without an evaluator, training can finish only if it all precedes the first evaluation round.
 	spec := study.GetSpec()
 	interval := spec.GetEvaluation().GetInterval()
@@ -49,7 +54,7 @@ func (agent *Agent) Run(
 	}
 	patients, evaluationPatients := sortPatients(patients), sortPatients(options.EvaluationPatients)
 
-	// A late rehearsal, or a late trainer with a secret sample, outlives the call that started it.
+	// A late trainer outlives the call that started it.
 	trainerLock := semaphore.NewWeighted(1)
 	defer func() { _ = trainerLock.Acquire(context.WithoutCancel(ctx), 1) }()
 	makeExclusive := func(trainer Trainer) Trainer {
@@ -62,22 +67,6 @@ func (agent *Agent) Run(
 		}
 	}
 
-	checkTrainer := func(isEvaluation bool, patientCount int, rehearsal Trainer) error {
-		if rehearsal == nil {
-			return CheckDefaultTrainingTime(spec, patientCount)
-		}
-		return study.runRehearsal(ctx, isEvaluation, patientCount, makeExclusive(rehearsal))
-	}
-	if interval != 1 {
-		if err := checkTrainer(false, len(patients), options.Rehearsal); err != nil {
-			return fmt.Errorf("check the trainer of study %q: %w", name, err)
-		}
-	}
-	if interval != 0 && options.Evaluator != nil {
-		if err := checkTrainer(true, len(evaluationPatients), options.EvaluationRehearsal); err != nil {
-			return fmt.Errorf("check the evaluator of study %q: %w", name, err)
-		}
-	}
 	// After a failure, each connection is opened by its first request.
 	_ = study.Connect(ctx)
 
@@ -100,7 +89,7 @@ func (agent *Agent) Run(
 			return ctx.Err()
 		case errors.Is(err, ErrStudyEnded):
 			return nil
-		case IsPermanent(err), errors.Is(err, ErrRehearsalRequired), errors.Is(err, ErrTrainerFailing):
+		case IsPermanent(err), errors.Is(err, errUnweightedSum), errors.Is(err, ErrTrainerFailing):
 			return err
 		}
 		LogAttemptFailure(agent.logger, err)
@@ -151,8 +140,9 @@ func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index,
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	// The download may have used up the window.
-	if err := update.checkTrainingWindow(update.attempt.trainingTime); err != nil {
+	// The download must not use up the training time.
+	var err error
+	if update.schedule, err = attempt.planSchedule(update.uploadDeadline); err != nil {
 		return attempt.wrapError("train", err)
 	}
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {

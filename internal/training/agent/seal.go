@@ -3,9 +3,10 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
+	"time"
 
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/privacy/noise"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -32,7 +33,7 @@ func (trace *Trace) recordBlock(offset int, block Trace) {
 	*trace = Trace{append(trace.Encoded, block.Encoded...), append(trace.Noised, block.Noised...), append(trace.Masked, block.Masked...)}
 }
 
-// Seal encodes, adds noise and masks, at most once. trace may be nil.
+// Seal waits for the deadline, and then encodes, adds noise and masks, at most once. trace may be nil.
 func (update *Update) Seal(ctx context.Context, trace *Trace) (*Upload, error) {
 	if trace == nil {
 		return update.SealWithObserver(ctx, nil)
@@ -45,30 +46,23 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if update.session == nil {
-		return nil, errors.New("the update of a rehearsal cannot be sealed")
+	if err := update.waitForDeadline(ctx); err != nil {
+		return nil, err
 	}
 	if err := update.hold.WaitUntilDurable(); err != nil {
 		return nil, update.attempt.wrapError("write the account", err)
 	}
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
-	if update.stage == stageSealed {
+	if update.stage != stageTrained {
 		return nil, update.attempt.wrapError("seal", secagg.ErrAlreadyMasked)
 	}
-	if update.isSampleSecret && update.stage != stageTrained {
-		return nil, fmt.Errorf("sampling_rate is %v, which requires Train before Seal", update.attempt.feed.spec.GetSamplingRate())
-	}
-	if err := update.acquireAccumulator(); err != nil {
+	if err := update.acquireAccumulators(); err != nil {
 		return nil, err
 	}
 	update.stage = stageSealed
 	if err := update.recordFailures(); err != nil {
 		return nil, err
-	}
-	if count := update.accumulator.GetNonFiniteCount(); count > 0 {
-		// A blocked log must not delay the upload.
-		go update.attempt.getLogger().Warn("gradients were not finite, and counted as zero", "patient_count", count)
 	}
 	buffers := update.attempt.getBuffers()
 	vector := buffers.takeVector(update.assignment.Context.GetMaskedLength())
@@ -77,8 +71,34 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 		return nil, update.attempt.wrapError("seal", err)
 	}
 	buffers.returnAccumulator(update.accumulator)
-	update.accumulator = nil
+	if update.unsampledSum != nil {
+		update.unsampledSum.Reset()
+		buffers.returnAccumulator(update.unsampledSum)
+	}
+	update.accumulator, update.unsampledSum = nil, nil
 	return newUpload(update, vector, sealedShares), nil
+}
+
+// waitForDeadline ends the training of a caller that has not called Train. It then waits, because sealing may outlast the gap
+// before the send time, and the upload would then follow the end of training.
+func (update *Update) waitForDeadline(ctx context.Context) error {
+	update.mutex.Lock()
+	stage := update.stage
+	update.mutex.Unlock()
+	switch {
+	case stage == stageDiscarded:
+		return update.attempt.wrapError("seal", errors.New("the client has dropped out of the attempt"))
+	case stage == stageOpen && update.attempt.IsSampleVisible():
+		return errors.New("Timing.SkipUnsampled is set and sampling_rate is below 1, which requires Train before Seal")
+	case stage == stageOpen:
+		if err := update.endTraining(nil, update.schedule.isExpired(time.Now())); err != nil {
+			return err
+		}
+	}
+	if update.schedule.sendTime.IsZero() {
+		return nil
+	}
+	return transport.Sleep(ctx, time.Until(update.schedule.deadline))
 }
 
 // maskSum overwrites vector with the masked, noised encoding of the accumulator.

@@ -1,68 +1,53 @@
 package agent
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/noise"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
-	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
-// With a secret sample, these fractions of the time from admission to the upload deadline fix the
-// schedule. The gap after training absorbs sealing; the random send time spreads a round's uploads.
-const (
-	trainingEndFraction = 0.65
-	sendStartFraction   = 0.75
-	sendSpreadFraction  = 0.1
+var (
+	errUpdateClosed  = errors.New("the update is already trained or sealed, or its deadline has passed")
+	errUnweightedSum = errors.New("sampling_rate is below 1, so the agent must weight each patient by a sampling coin: " +
+		"use AddGradient or AddClippedBatch instead of AddClippedSum, or set Timing.SkipUnsampled")
 )
 
-var errUpdateClosed = errors.New("the update is already trained or sealed")
-
-// Trainer adds the gradients of update's sampled patients, taken at model.
-type Trainer func(ctx context.Context, model *model.Model, update *Update) error
-
 // Update is one join's contribution. It is safe for concurrent use.
-//
-// With a secret sample, nothing that leaves the process may depend on the sample. So the schedule
-// is fixed before the coins are drawn, and no failure of the trainer reaches Seal or Send.
 type Update struct {
 	// hasEvaluationWarning limits that warning to one for each update.
 	hasEvaluationWarning atomic.Bool
+	// hasTrainer is false if the caller only calls AddGradient and the like, and so sees each failure itself.
+	hasTrainer atomic.Bool
 
-	attempt           *Attempt
-	session           *secagg.Session
-	assignment        *secagg.Assignment
-	hold              account.Hold
-	admitted, sampled []patient.Index
-	isSampleSecret    bool
-	// maxSampleSize is a likely bound on len(sampled) that does not depend on the sample.
-	maxSampleSize int
-	// sendTime is zero unless the sample is secret.
-	trainingDeadline, sendTime time.Time
+	attempt        *Attempt
+	session        *secagg.Session
+	assignment     *secagg.Assignment
+	hold           account.Hold
+	uploadDeadline time.Time
+	// schedule does not change once a trainer or the caller has the update.
+	schedule schedule
+	// patients are those whom the trainer computes, and sampled is the part that enters the sum. All three lists ascend.
+	admitted, patients, sampled []patient.Index
 
 	mutex sync.Mutex // guards the fields below
 	stage updateStage
 	// accumulator is nil until it is needed, so that a waiting client holds no vector.
 	accumulator *quantization.Accumulator
-	// added marks the positions in sampled whose gradient is in the sum.
-	added roundwire.PositionMask
-	// hasTrainer is false if the caller only calls AddGradient and the like, and so sees each failure itself.
-	hasTrainer atomic.Bool
-	// rehearsedCalls is set by AddGradients or AddEvaluations in a rehearsal.
-	rehearsedCalls callTimes
+	// unsampledSum takes the other patients' results and is never uploaded. So adding a patient takes equally long for either coin.
+	unsampledSum *quantization.Accumulator
+	// reported marks the positions in patients that have a result or a failure.
+	reported roundwire.PositionMask
+	progress progress
 }
 
 type updateStage int
@@ -71,6 +56,7 @@ const (
 	stageOpen updateStage = iota
 	stageTrained
 	stageSealed
+	stageDiscarded
 )
 
 func newUpdate(
@@ -79,39 +65,26 @@ func newUpdate(
 	assignment *secagg.Assignment,
 	admitted []patient.Index,
 	uploadDeadline time.Time,
-) (*Update, error) {
+) (_ *Update, err error) {
 	if err := assignment.Context.Parameters.CheckCohortSize(len(admitted)); err != nil {
 		return nil, err
 	}
-	update := &Update{attempt: attempt, session: session, assignment: assignment, trainingDeadline: uploadDeadline}
-	spec := attempt.feed.spec
-	if attempt.getMechanism().SamplingRate < 1 {
-		now := time.Now()
-		// Otherwise the aggregator could shorten the window until the sample's size decides the result.
-		timeLeft, minTimeLeft := uploadDeadline.Sub(now), (spec.GetUploadTimeout().AsDuration()-spec.GetJoinTimeout().AsDuration())/2
-		if timeLeft < minTimeLeft {
-			return nil, fmt.Errorf("upload_time_left is %v, expected at least %v with a secret sample", timeLeft, minTimeLeft)
-		}
-		window := float64(timeLeft)
-		update.isSampleSecret = true
-		update.trainingDeadline = now.Add(time.Duration(window * trainingEndFraction))
-		update.sendTime = now.Add(time.Duration(window * (sendStartFraction + sendSpreadFraction*rand.Float64())))
-	}
-	var err error
+	update := &Update{attempt: attempt, session: session, assignment: assignment, uploadDeadline: uploadDeadline}
 	if update.hold, err = attempt.holdAllowance(assignment, admitted); err != nil {
 		return nil, err
 	}
-	update.admitted, update.sampled = update.hold.Patients, update.hold.Patients
-	update.maxSampleSize = computeMaxSampleSize(len(update.admitted), attempt.getMechanism().SamplingRate)
-	update.attempt = attempt.scaleTiming(update.maxSampleSize)
-	if err = update.checkTrainingWindow(update.attempt.trainingTime); err == nil && update.isSampleSecret {
+	update.admitted, update.patients, update.sampled = admitted, admitted, admitted
+	if update.schedule, err = attempt.planSchedule(uploadDeadline); err == nil && attempt.getMechanism().SamplingRate < 1 {
 		update.sampled, err = noise.SelectPoissonSample(update.admitted, attempt.getMechanism().SamplingRate)
 	}
 	if err != nil {
 		update.discardUnsealed()
 		return nil, err
 	}
-	update.added = roundwire.NewPositionMask(len(update.sampled))
+	if attempt.timing.SkipUnsampled {
+		update.patients = update.sampled
+	}
+	update.reported, update.progress.patientCount = roundwire.NewPositionMask(len(update.patients)), len(update.patients)
 	return update, nil
 }
 
@@ -121,10 +94,12 @@ func (update *Update) discardUnsealed() {
 		return
 	}
 	update.mutex.Lock()
-	stage := update.stage
-	update.stage = stageSealed
+	isUnsealed := update.stage < stageSealed
+	if isUnsealed {
+		update.stage = stageDiscarded
+	}
 	update.mutex.Unlock()
-	if stage == stageSealed {
+	if !isUnsealed {
 		return
 	}
 	if err := update.hold.Release(); err != nil {
@@ -141,10 +116,37 @@ func (update *Update) GetAssignment() *secagg.Assignment { return update.assignm
 // GetAdmittedPatients returns the admitted patients in ascending order.
 func (update *Update) GetAdmittedPatients() []patient.Index { return update.admitted }
 
-// GetSampledPatients returns the sampled patients in ascending order.
-func (update *Update) GetSampledPatients() []patient.Index { return update.sampled }
+// GetPatients returns the patients whom the trainer must compute, in ascending order.
+func (update *Update) GetPatients() []patient.Index { return update.patients }
 
-// AddGradient clips and adds the gradient of a sampled patient, at most once for each.
+// GetSamplingCoins returns, for each of GetPatients, whether the patient is sampled.
+func (update *Update) GetSamplingCoins() []bool {
+	coins := make([]bool, len(update.patients))
+	for position, index := range update.patients {
+		coins[position] = update.isSampled(index)
+	}
+	return coins
+}
+
+func (update *Update) isSampled(index patient.Index) bool {
+	_, found := slices.BinarySearch(update.sampled, index)
+	return found
+}
+
+// GetDeadlines returns the time by which all patients but one must have finished if that one is to count as zero, and the
+// time after which the update takes no result.
+func (update *Update) GetDeadlines() (marginTime, deadline time.Time) {
+	return update.schedule.getMarginTime(), update.schedule.deadline
+}
+
+// CountUnfinishedPatients returns the number of GetPatients that have neither a result nor a failure.
+func (update *Update) CountUnfinishedPatients() int {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	return update.progress.countUnfinished()
+}
+
+// AddGradient clips the gradient of one of GetPatients, and adds it if the patient is sampled.
 func (update *Update) AddGradient(index patient.Index, gradient []float32) error {
 	if err := update.attempt.checkRoundKind(false); err != nil {
 		return err
@@ -152,127 +154,130 @@ func (update *Update) AddGradient(index patient.Index, gradient []float32) error
 	return update.addPatient(index, func(sum *quantization.Accumulator) error { return sum.AddGradient(gradient) })
 }
 
-// addPatient calls add for a sampled patient who is not yet in the sum. Its errors omit the index,
-// which would put a sampling coin in a log.
+// addPatient calls add with the sum that the patient's coin selects.
 func (update *Update) addPatient(index patient.Index, add func(*quantization.Accumulator) error) error {
-	position, isSampled := slices.BinarySearch(update.sampled, index)
-	if !isSampled {
-		return errors.New("patient is not among the sampled patients")
+	sum := &update.unsampledSum
+	if update.isSampled(index) {
+		sum = &update.accumulator
 	}
-	return update.addPatients(1, func(accumulator *quantization.Accumulator) error {
-		if update.added.HasPosition(position) {
-			return errors.New("patient was already added: sum the gradients of all of a patient's records, and add them once")
-		}
-		if err := add(accumulator); err != nil {
-			return err
-		}
-		update.added.AddPosition(position)
+	return update.finishPatients([]patient.Index{index}, 1, func() error { return add(*sum) })
+}
+
+// AddFailures reports patients who have no result. They count as zero.
+func (update *Update) AddFailures(patients []patient.Index) error {
+	return update.finishPatients(patients, len(patients), func() error {
+		update.progress.failedCount += len(patients)
 		return nil
 	})
 }
 
-// AddClippedSum adds the sum of patientCount gradients that the caller has clipped.
-func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) error {
+// AddClippedBatch reports patients, and adds the sum of the clipped gradients of those of them who are sampled.
+func (update *Update) AddClippedBatch(patients []patient.Index, gradientSum []float64) error {
 	if err := update.attempt.checkRoundKind(false); err != nil {
 		return err
 	}
-	return update.addPatients(patientCount, func(accumulator *quantization.Accumulator) error {
-		return accumulator.AddClippedSum(gradientSum, patientCount)
-	})
+	sampledCount := 0
+	for _, index := range patients {
+		if update.isSampled(index) {
+			sampledCount++
+		}
+	}
+	return update.finishPatients(patients, len(patients), func() error { return update.accumulator.AddClippedSum(gradientSum, sampledCount) })
+}
+
+// AddClippedSum adds the sum of patientCount gradients that the caller has clipped.
+func (update *Update) AddClippedSum(gradientSum []float64, patientCount int) error {
+	return update.addUnnamedPatients(patientCount, func() error { return update.accumulator.AddClippedSum(gradientSum, patientCount) })
 }
 
 // AddClippedSumAt is AddClippedSum for a sum that is zero outside a range of coordinates.
 func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patientCount int) error {
-	if err := update.attempt.checkRoundKind(false); err != nil {
-		return err
-	}
-	return update.addPatients(patientCount, func(accumulator *quantization.Accumulator) error {
-		return accumulator.AddClippedSumAt(offset, gradientSum, patientCount)
+	return update.addUnnamedPatients(patientCount, func() error {
+		return update.accumulator.AddClippedSumAt(offset, gradientSum, patientCount)
 	})
 }
 
-func (update *Update) addPatients(patientCount int, add func(*quantization.Accumulator) error) error {
-	update.mutex.Lock()
-	defer update.mutex.Unlock()
-	if update.stage != stageOpen {
-		return errUpdateClosed
-	}
-	if err := update.acquireAccumulator(); err != nil {
+func (update *Update) addUnnamedPatients(patientCount int, add func() error) error {
+	if err := update.attempt.checkRoundKind(false); err != nil {
 		return err
 	}
-	if patientCount > len(update.sampled)-update.accumulator.GetPatientCount() {
-		return errors.New("the update would hold more patients than were sampled")
+	if update.hasUnsampledSum() {
+		return errUnweightedSum
 	}
-	return add(update.accumulator)
+	return update.finishPatients(nil, patientCount, add)
 }
 
-// acquireAccumulator requires mutex.
-func (update *Update) acquireAccumulator() (err error) {
+// hasUnsampledSum reports whether the trainer computes unsampled patients. It does not depend on the coins.
+func (update *Update) hasUnsampledSum() bool {
+	return update.attempt.getMechanism().SamplingRate < 1 && !update.attempt.timing.SkipUnsampled
+}
+
+// finishPatients calls add with the mutex, and if that succeeds counts patientCount patients as finished. named lists them,
+// unless the caller cannot. After an error the update is unchanged.
+func (update *Update) finishPatients(named []patient.Index, patientCount int, add func() error) error {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	now := time.Now()
+	if update.stage != stageOpen || update.schedule.isExpired(now) {
+		return errUpdateClosed
+	}
+	positions, err := update.findUnreportedPositions(named)
+	if err != nil {
+		return err
+	}
+	if patientCount > update.progress.countUnfinished() {
+		return errors.New("the update would hold more patients than GetPatients lists")
+	}
+	if err := update.acquireAccumulators(); err != nil {
+		return err
+	}
+	if err := add(); err != nil {
+		return err
+	}
+	for _, position := range positions {
+		update.reported.AddPosition(position)
+	}
+	if patientCount > 0 {
+		update.progress.finishedCount, update.progress.lastFinishTime = update.progress.finishedCount+patientCount, now
+	}
+	return nil
+}
+
+// findUnreportedPositions requires mutex. Its errors omit the index, which could put a sampling coin in a log.
+func (update *Update) findUnreportedPositions(patients []patient.Index) ([]int, error) {
+	positions := make([]int, len(patients))
+	for number, index := range patients {
+		position, found := slices.BinarySearch(update.patients, index)
+		if !found {
+			return nil, fmt.Errorf("patient %d of %d is not among the update's patients", number+1, len(patients))
+		}
+		positions[number] = position
+	}
+	slices.Sort(positions)
+	if positions = slices.Compact(positions); len(positions) < len(patients) || slices.ContainsFunc(positions, update.reported.HasPosition) {
+		return nil, errors.New("patient was already added: sum the gradients of all of a patient's records, and add them once")
+	}
+	return positions, nil
+}
+
+// acquireAccumulators requires mutex.
+func (update *Update) acquireAccumulators() (err error) {
+	buffers := update.attempt.getBuffers()
 	if update.accumulator == nil {
-		update.accumulator, err = update.attempt.getBuffers().takeAccumulator()
+		update.accumulator, err = buffers.takeAccumulator()
+	}
+	if err == nil && update.unsampledSum == nil && update.hasUnsampledSum() {
+		update.unsampledSum, err = buffers.takeAccumulator()
 	}
 	return err
 }
 
-// Train calls trainer. With a secret sample it returns at the training deadline, whatever trainer
-// does, and keeps the gradients only if trainer has succeeded by then.
-func (update *Update) Train(ctx context.Context, model *model.Model, trainer Trainer) error {
-	if err := update.attempt.checkRoundKind(false); err != nil {
-		return err
-	}
-	return update.runTrainer(ctx, model, trainer)
-}
-
-func (update *Update) runTrainer(ctx context.Context, model *model.Model, trainer Trainer) error {
-	update.hasTrainer.Store(true)
-	trainerCtx, cancel := context.WithDeadline(ctx, update.trainingDeadline)
-	defer cancel()
-	if !update.isSampleSecret {
-		isWindowShort := time.Until(update.trainingDeadline) < update.attempt.computeSufficientWindow()
-		startTime := time.Now()
-		err := trainer(trainerCtx, model, update)
-		isLate := !time.Now().Before(update.trainingDeadline) || errors.Is(err, ErrTrainerTooSlow)
-		// AddGradients requires all of a declared time, of which the trainer may already have used any part.
-		isWithinDeclaredTime := errors.Is(err, ErrTrainerTooSlow) && update.attempt.rehearsedSampleSize == 0 &&
-			time.Since(startTime) <= update.attempt.trainingTime
-		if ctx.Err() == nil && !isWithinDeclaredTime && (!isLate || !isWindowShort) {
-			update.attempt.trainer.failures.recordTrainerResult(cmp.Or(err, trainerCtx.Err()))
+// countNonFiniteResults requires mutex. It includes the unsampled patients.
+func (update *Update) countNonFiniteResults() (count int) {
+	for _, sum := range []*quantization.Accumulator{update.accumulator, update.unsampledSum} {
+		if sum != nil {
+			count += sum.GetNonFiniteCount()
 		}
-		if err != nil && update.attempt.agent.isAccountStrict {
-			update.discardUnsealed()
-		}
-		return update.attempt.wrapError("train", err)
 	}
-
-	earlierCall, _ := update.attempt.stall.getCall()
-	returned, isDelayed := make(chan struct{}), isCallRunning(earlierCall)
-	result := startCall(func() error {
-		defer close(returned)
-		return trainer(trainerCtx, model, update)
-	})
-	if err := transport.Sleep(ctx, time.Until(update.trainingDeadline)); err != nil {
-		return err
-	}
-	trainerErr := context.DeadlineExceeded
-	select {
-	case trainerErr = <-result:
-	default:
-	}
-	update.attempt.stall.recordDeadline(returned, trainerErr == nil, isDelayed)
-
-	update.mutex.Lock()
-	defer update.mutex.Unlock()
-	if update.stage != stageOpen {
-		return errUpdateClosed
-	}
-	update.stage = stageTrained
-	if trainerErr != nil {
-		if update.accumulator != nil {
-			update.accumulator.Reset()
-		}
-		// A blocked log must not delay the upload.
-		go update.attempt.agent.logger.Error("uploading noise only, for which the patients are charged",
-			"error", update.attempt.wrapError("train", trainerErr))
-	}
-	return nil
+	return count
 }

@@ -36,7 +36,7 @@ func newUpload(update *Update, vector *[]uint32, sealedShares []byte) *Upload {
 	return &Upload{
 		attempt:  update.attempt,
 		header:   &pomonav1.UploadHeader{Attempt: update.attempt.GetID(), Contributors: []*pomonav1.Contributor{contributor}},
-		sendTime: update.sendTime,
+		sendTime: update.schedule.sendTime,
 		vector:   vector,
 	}
 }

@@ -194,7 +194,7 @@ func (study *testStudy) addClient(approval client.Approval, hospitalIndex int, r
 	mustSucceed(t, err)
 	config, err := client.LoadConfig(path)
 	mustSucceed(t, err)
-	config.DiscardAccount = true
+	config.DiscardAccount, config.Timing.SendImmediately = true, true
 	config.RelayAddresses = slices.DeleteFunc(config.RelayAddresses, func(address string) bool {
 		return !slices.ContainsFunc(relays, func(relay *localcluster.Process) bool { return relay.Address == address })
 	})

@@ -218,8 +218,12 @@ type PendingUpload struct {
 	TimeUnixMs     int64    `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// As in AccountRecord.
 	LedgerPolicyIds []byte `protobuf:"bytes,9,opt,name=ledger_policy_ids,json=ledgerPolicyIds,proto3" json:"ledger_policy_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The agent has not masked the update, and does so only after it has replaced
+	// this upload by one without the flag. So any settlement may be unsent. Only a
+	// strict account sets it, and a reader that ignores it counts too much.
+	IsUnmasked    bool `protobuf:"varint,10,opt,name=is_unmasked,json=isUnmasked,proto3" json:"is_unmasked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingUpload) Reset() {
@@ -313,6 +317,13 @@ func (x *PendingUpload) GetLedgerPolicyIds() []byte {
 		return x.LedgerPolicyIds
 	}
 	return nil
+}
+
+func (x *PendingUpload) GetIsUnmasked() bool {
+	if x != nil {
+		return x.IsUnmasked
+	}
+	return false
 }
 
 // UploadSettlement ends a PendingUpload.
@@ -412,7 +423,7 @@ const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\x0fretired_indexes\x18\r \x03(\aR\x0eretiredIndexes\x12+\n" +
 	"\x11duplicate_indexes\x18\x0e \x03(\aR\x10duplicateIndexes\x12!\n" +
 	"\fkept_indexes\x18\x0f \x03(\aR\vkeptIndexes\x12*\n" +
-	"\x11ledger_policy_ids\x18\x10 \x01(\fR\x0fledgerPolicyIds\"\xcd\x02\n" +
+	"\x11ledger_policy_ids\x18\x10 \x01(\fR\x0fledgerPolicyIds\"\xee\x02\n" +
 	"\rPendingUpload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
@@ -423,7 +434,10 @@ const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\x10worst_case_units\x18\a \x03(\x04R\x0eworstCaseUnits\x12 \n" +
 	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
 	"timeUnixMs\x12*\n" +
-	"\x11ledger_policy_ids\x18\t \x01(\fR\x0fledgerPolicyIds\"\x84\x01\n" +
+	"\x11ledger_policy_ids\x18\t \x01(\fR\x0fledgerPolicyIds\x12\x1f\n" +
+	"\vis_unmasked\x18\n" +
+	" \x01(\bR\n" +
+	"isUnmasked\"\x84\x01\n" +
 	"\x10UploadSettlement\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1d\n" +
 	"\n" +

@@ -1,9 +1,8 @@
 // Package daemon is "pomona agent": a hospital's training client, which takes gradients from programs
 // on a local socket. Keys, sampling, noise, masks and approvals stay in this process.
 //
-// Each connection is a session for one study. The session's runner joins an attempt only after the program has
-// asked for one. With a secret sample it waits only for the first request, and then keeps its own schedule. So a
-// program that is slow changes neither the time of an upload nor the next join.
+// Each connection is a session for one study. The session's runner joins an attempt once the program has asked for one, unless the
+// time of that request could reveal a patient's lateness or a sampling coin. The runner then keeps its own schedule.
 package daemon
 
 import (

@@ -36,6 +36,7 @@ const (
 	patientsPerHospital = 100
 	parameterCount      = 40
 	testTimeout         = time.Minute
+	trainingSeconds     = 1.5
 )
 
 // testAgent is one hospital's daemon, in the test's process.
@@ -105,13 +106,27 @@ func requestRound(sessions []testSession) {
 // waitForPatients reads the answer to requestRound.
 func (session testSession) waitForPatients() []client.PatientIndex {
 	session.t.Helper()
+	patients, _ := session.waitForCoins()
+	return patients
+}
+
+func (session testSession) waitForCoins() (patients []client.PatientIndex, coins []bool) {
+	session.t.Helper()
 	header, payload := session.readResponse()
 	if header["round"] == nil {
 		session.t.Fatalf("response is %v, expected a round", header)
 	}
-	patients, err := decodeValues[client.PatientIndex](payload[4*parameterCount:])
-	testutil.RequireNoError(session.t, err)
-	return patients
+	coinOffset := 4*parameterCount + 4*int(header["patient_count"].(float64))
+	return testutil.Must(decodeValues[client.PatientIndex](payload[4*parameterCount : coinOffset])), testutil.Must(decodeValues[bool](payload[coinOffset:]))
+}
+
+// addClippedSum reports patients with a sum whose only nonzero coordinate is the first.
+func (session testSession) addClippedSum(patients []client.PatientIndex, value float64, expectedMessage string) map[string]any {
+	session.t.Helper()
+	sum := append([]float64{value}, make([]float64, parameterCount-1)...)
+	payload := appendValues(appendValues(nil, patients), sum)
+	header, _ := session.sendRequest(request{Operation: "add_clipped_sum", PatientCount: len(patients), payload: payload}, expectedMessage)
+	return header
 }
 
 func (session testSession) expectEnd(expected string) {
@@ -123,8 +138,13 @@ func (session testSession) expectEnd(expected string) {
 
 // startSession names all of the hospital's patients for training, and the first half for evaluation.
 func (agent *testAgent) startSession(t *testing.T, study, expectedMessage string) testSession {
+	return agent.startSessionWith(t, study, request{ProtocolVersion: protocolVersion, TrainingSeconds: trainingSeconds}, expectedMessage)
+}
+
+// startSessionWith takes the fields of "open" and "start" from settings.
+func (agent *testAgent) startSessionWith(t *testing.T, study string, settings request, expectedMessage string) testSession {
 	session := agent.connect(t)
-	session.sendRequest(request{Operation: "open", ProtocolVersion: protocolVersion, Study: study}, "")
+	session.sendRequest(request{Operation: "open", ProtocolVersion: settings.ProtocolVersion, Study: study}, "")
 	var lines []byte
 	for _, token := range agent.tokens {
 		lines = fmt.Appendf(lines, "%x\n", token[:])
@@ -132,7 +152,7 @@ func (agent *testAgent) startSession(t *testing.T, study, expectedMessage string
 	_, patients := session.sendRequest(request{Operation: "resolve", payload: lines}, "")
 	session.sendRequest(
 		request{
-			Operation: "start", PatientCount: patientsPerHospital, TrainingSeconds: 0.001,
+			Operation: "start", PatientCount: patientsPerHospital, TrainingSeconds: settings.TrainingSeconds, SkipUnsampled: settings.SkipUnsampled,
 			payload: append(patients, patients[:len(patients)/2]...),
 		},
 		expectedMessage,
@@ -223,9 +243,10 @@ func (cluster *testCluster) waitForRelease(t *testing.T, study string, round uin
 	return released
 }
 
+// finishEmptyRound gives every patient the gradient 0.
 func finishEmptyRound(sessions []testSession) {
 	for _, session := range sessions {
-		session.waitForPatients()
+		session.addClippedSum(session.waitForPatients(), 0, "")
 		session.sendRequest(request{Operation: "finish"}, "")
 	}
 }
@@ -236,7 +257,9 @@ func TestDaemon(t *testing.T) {
 	t.Run("invalid requests", cluster.testInvalidRequests)
 	t.Run("round limit", cluster.testRoundLimit)
 	t.Run("revocation", cluster.testRevocation)
-	t.Run("secret sample", cluster.testDisconnectionWithSecretSample)
+	t.Run("sampling coins", cluster.testSamplingCoins)
+	t.Run("unfinished patients", cluster.testUnfinishedPatients)
+	t.Run("skipped unsampled patients", cluster.testDisconnectionWithSecretSample)
 	t.Run("stalled program", cluster.testStalledProgram)
 	t.Run("disconnection while joining", cluster.testDisconnectionWhileJoining)
 	t.Run("round limit before the next slot", cluster.testRoundLimitBeforeNextSlot)
@@ -267,22 +290,28 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 			}
 		}
 		session.sendRequest(request{Operation: "add_evaluation"}, "is_evaluation false")
-		session.sendRequest(
-			request{Operation: "add_clipped_sum", PatientCount: 1, payload: make([]byte, 8*parameterCount)},
-			"more patients than were sampled",
-		)
+		session.addClippedSum([]client.PatientIndex{add.Patient}, 0, "already added")
+		session.sendRequest(request{Operation: "add_clipped_sum", PatientCount: 2, payload: make([]byte, 4)}, "patient_count is 2, expected 0 to 1")
 		session.sendRequest(request{Operation: "finish"}, "")
 	}
 	requestRound(sessions)
-	for _, session := range sessions {
+	for number, session := range sessions {
 		var rows []evaluatedRow
+		var encodedPatients []byte
 		for _, patient := range session.waitForPatients() {
 			positive, negative := evaluatedRow{Patient: patient}, evaluatedRow{Patient: patient}
 			positive.Row.Label, positive.Row.Prediction, negative.Row.Prediction, negative.Row.Loss = 1, 0.9, 0.6, 2
 			rows = append(rows, positive, negative)
+			encodedPatients = appendValues(encodedPatients, []uint32{patient, 2, math.Float32bits(2)})
+			encodedPatients = appendValues(encodedPatients, []client.EvaluationRow{positive.Row, negative.Row})
 		}
 		session.sendRequest(request{Operation: "add_gradient", payload: appendValues(nil, gradient)}, "is_evaluation true")
-		session.sendRequest(request{Operation: "add_evaluation", payload: appendValues(nil, rows)}, "")
+		if number%2 == 0 {
+			session.sendRequest(request{Operation: "add_evaluation", payload: appendValues(nil, rows)}, "")
+		} else {
+			session.sendRequest(request{Operation: "add_evaluated_patients", payload: encodedPatients[:len(encodedPatients)-1]}, "ends inside")
+			session.sendRequest(request{Operation: "add_evaluated_patients", payload: encodedPatients}, "")
+		}
 		session.sendRequest(request{Operation: "finish"}, "")
 	}
 	sessions[0].expectEnd("study_ended")
@@ -315,7 +344,7 @@ func (cluster *testCluster) testInvalidRequests(t *testing.T) {
 	agent := cluster.agents[0]
 	session := agent.connect(t)
 	session.sendRequest(request{Operation: "next"}, "out of order")
-	session.sendRequest(request{Operation: "open", ProtocolVersion: 2, Study: "invalid"}, "protocol_version is 2")
+	session.sendRequest(request{Operation: "open", ProtocolVersion: 3, Study: "invalid"}, "protocol_version is 3")
 	session.sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: "other"}, "not approved")
 	session.sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: "invalid"}, "")
 	session.sendRequest(
@@ -328,7 +357,6 @@ func (cluster *testCluster) testInvalidRequests(t *testing.T) {
 	)
 	session.sendRequest(request{Operation: "start", PatientCount: 1}, "patient_count is 1")
 	session.sendRequest(request{Operation: "start", TrainingSeconds: -1}, "training_seconds is -1")
-	session.sendRequest(request{Operation: "start", TrainingSeconds: 1e300}, "longer upload_timeout")
 	session.sendRequest(request{Operation: "start", payload: []byte{1}}, "multiple of 4")
 	_, err := session.Write(appendValues(nil, []uint32{2, maxPayloadBytes + 1}))
 	testutil.RequireNoError(t, err)
@@ -368,7 +396,7 @@ func (cluster *testCluster) testRevocation(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "revoke", RoundCount: 1}, 4*time.Second, 5*time.Second)
 	sessions := cluster.startSessions(t, "revoke")
 	requestRound(sessions)
-	sessions[0].waitForPatients()
+	sessions[0].addClippedSum(sessions[0].waitForPatients(), 0, "")
 	_, err := cluster.agents[0].approvals.RevokeStudy("revoke")
 	testutil.RequireNoError(t, err)
 	sessions[0].sendRequest(request{Operation: "finish"}, "")
@@ -376,30 +404,6 @@ func (cluster *testCluster) testRevocation(t *testing.T) {
 	sessions[0].sendRequest(request{Operation: "next"}, "was revoked")
 	if outcome := cluster.waitForRelease(t, "revoke", 1); outcome.GetChargedCount() != 3*patientsPerHospital {
 		t.Errorf("outcome is %v, expected no charge at the hospital that revoked", outcome)
-	}
-}
-
-func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
-	cluster.createStudy(t, &pomonav1.StudySpec{Name: "sampled", RoundCount: 1, SamplingRate: 0.5}, 4*time.Second, 6*time.Second)
-	undeclared := cluster.agents[0].connect(t)
-	undeclared.sendRequest(request{Operation: "open", ProtocolVersion: protocolVersion, Study: "sampled"}, "")
-	undeclared.sendRequest(request{Operation: "start", payload: make([]byte, 4*patientsPerHospital)}, "require training_seconds")
-	sessions := cluster.startSessions(t, "sampled")
-	requestRound(sessions)
-	if count := len(sessions[0].waitForPatients()); count < 15 || count > 85 {
-		t.Errorf("%d patients were sampled, expected about 50", count)
-	}
-	testutil.RequireNoError(t, sessions[0].Close())
-	sessions[1].waitForPatients()
-	finishEmptyRound(sessions[2:])
-	if outcome := cluster.waitForRelease(t, "sampled", 1); outcome.GetSurvivorCount() != hospitalCount {
-		t.Errorf("outcome is %v, expected uploads for the closed session and the late one too", outcome)
-	}
-	if header, _ := sessions[1].sendRequest(
-		request{Operation: "add_clipped_sum", payload: make([]byte, 8*parameterCount)},
-		"",
-	); header["is_expired"] != true {
-		t.Errorf("response to a late sum is %v, expected is_expired", header)
 	}
 }
 

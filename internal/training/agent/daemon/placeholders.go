@@ -118,7 +118,7 @@ func (table *placeholderTable) convertToValues(indexes []client.PatientIndex) []
 	return replaceValues(indexes, table.placeholders)
 }
 
-// replaceValues does not modify values. It sorts the result unless replacements is empty.
+// replaceValues does not modify values. It keeps their order.
 func replaceValues(values []client.PatientIndex, replacements map[client.PatientIndex]client.PatientIndex) []client.PatientIndex {
 	if len(replacements) == 0 {
 		return values
@@ -129,6 +129,5 @@ func replaceValues(values []client.PatientIndex, replacements map[client.Patient
 			values[position] = replacement
 		}
 	}
-	slices.Sort(values)
 	return values
 }

@@ -20,8 +20,10 @@ import (
 //
 // All numbers outside the header are little-endian. docs/reference/agent-socket.md lists the requests.
 const (
-	// protocolVersion 1 is the first.
-	protocolVersion = 1
+	// protocolVersion 2 added the sampling coins and the report of each patient. A program of version 1, which an agent's upgrade
+	// leaves running, gets only the sampled patients.
+	protocolVersion    = 2
+	minProtocolVersion = 1
 
 	maxRequestHeaderBytes = 4 << 10
 	// maxPayloadBytes holds 16 million tokens in hex.
@@ -35,6 +37,7 @@ type request struct {
 	PatientCount    int     `json:"patient_count"`
 	Patient         uint32  `json:"patient"`
 	TrainingSeconds float64 `json:"training_seconds"`
+	SkipUnsampled   bool    `json:"skip_unsampled"`
 	ReportMisses    bool    `json:"report_misses"`
 	payload         []byte
 	// fieldErr refuses a request with an unknown or missing field, or a surplus payload. The connection stays open.

@@ -3,9 +3,13 @@ package daemon
 import (
 	"bytes"
 	"encoding/json"
+	"math"
+	"reflect"
 	"strings"
 	"testing"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -25,6 +29,38 @@ func TestRequestWithUnknownOrMissingFieldIsRefused(t *testing.T) {
 			t.Errorf("%s: error is %v, expected %q", testCase.header, err, testCase.expectedMessage)
 		}
 	}
+}
+
+var testEvaluation = &pomonav1.EvaluationSpec{GroupBy: []*pomonav1.GroupAttribute{
+	{Attribute: "sex", Values: []string{"F", "M"}}, {Attribute: "age", Values: []string{"young", "old"}},
+}}
+
+// encodeTestPatient returns patient 7 with the gradient norm 3, sex M, no age, and one row with the loss 2.
+func encodeTestPatient() []byte {
+	return appendValues(nil, []uint32{7, 1, math.Float32bits(3), 1, math.MaxUint32, math.Float32bits(2), 0, 0})
+}
+
+func TestDecodeEvaluatedPatients(t *testing.T) {
+	expected := evaluatedPatient{7, evaluation.Patient{Rows: []evaluation.Row{{Loss: 2}}, GradientNorm: new(3.0), Groups: map[string]string{"sex": "M"}}}
+	decoded := testutil.Must(decodeEvaluatedPatients(bytes.Repeat(encodeTestPatient(), 2), testEvaluation))
+	if !reflect.DeepEqual(decoded, []evaluatedPatient{expected, expected}) {
+		t.Errorf("patients are %+v, expected %+v twice", decoded, expected)
+	}
+}
+
+func FuzzDecodeEvaluatedPatients(f *testing.F) {
+	f.Add(encodeTestPatient())
+	f.Add(bytes.Repeat([]byte{0xff}, 20))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		decoded, err := decodeEvaluatedPatients(payload, testEvaluation)
+		byteCount := 0
+		for _, current := range decoded {
+			byteCount += 20 + 12*len(current.evaluated.Rows)
+		}
+		if err == nil && byteCount != len(payload) || err != nil && len(decoded) > 0 {
+			t.Errorf("a payload of %d bytes gives patients of %d bytes and error %v", len(payload), byteCount, err)
+		}
+	})
 }
 
 func FuzzReadRequest(f *testing.F) {

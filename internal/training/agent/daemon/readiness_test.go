@@ -69,18 +69,22 @@ func (cluster *testCluster) testFailingProgram(t *testing.T) {
 	sessions := cluster.startSessions(t, "failing")
 	for range 3 {
 		requestRound(sessions)
-		finishEmptyRound(sessions)
+		patients := sessions[0].waitForPatients()
+		sessions[0].addClippedSum(patients[:1], 0, "")
+		sessions[0].sendRequest(request{Operation: "add_failed", payload: appendValues(nil, patients[1:])}, "")
+		sessions[0].sendRequest(request{Operation: "finish"}, "")
+		finishEmptyRound(sessions[1:])
 	}
 	requestRound(sessions[:1])
 	if header, _ := sessions[0].readResponse(); !strings.Contains(fmt.Sprint(header["message"]), client.ErrTrainerFailing.Error()) {
-		t.Errorf("response after 3 rounds without a gradient is %v, expected %v", header, client.ErrTrainerFailing)
+		t.Errorf("response after 3 rounds with one gradient is %v, expected %v", header, client.ErrTrainerFailing)
 	}
 }
 
 // The first program stays in round 1 until round 2 is released, and then must not get that expired round.
 func (cluster *testCluster) testLateProgram(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "late", RoundCount: 3, SamplingRate: 0.5}, 2*time.Second, 5*time.Second)
-	sessions := cluster.startSessions(t, "late")
+	sessions := cluster.startSkippingSessions(t, "late", protocolVersion)
 	requestRound(sessions)
 	sessions[0].waitForPatients()
 	finishEmptyRound(sessions[1:])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -24,6 +25,8 @@ const (
 var (
 	errSessionClosed  = errors.New("the training program disconnected")
 	errRoundAbandoned = errors.New("the training program skipped the attempt")
+	// errPatientsUnfinished leaves the attempt to the agent's rule at the deadline.
+	errPatientsUnfinished = errors.New("the training program finished without reporting every patient")
 )
 
 // runner takes part in one study's attempts on behalf of one session.
@@ -86,9 +89,8 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 		}
 	}()
 
-	for isFirst := true; ; isFirst = false {
-		// The time of a later request can depend on a secret sample, so AwaitAttempt alone decides on those joins.
-		if isFirst || !runner.isSampleSecret() {
+	for needsRequest := true; ; {
+		if needsRequest {
 			select {
 			case <-runner.requests:
 			case <-idleCtx.Done():
@@ -103,7 +105,11 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 			if err := runner.approvals.CheckRound(runner.approved.Study, runner.approved.Hash, attempt.GetID().GetRound()); err != nil {
 				return err
 			}
-			err = runner.contributeUpdate(ctx, attempt)
+			var isComplete bool
+			isComplete, err = runner.contributeUpdate(ctx, attempt)
+			// The time of the next request can depend on a secret sample, or on an unfinished patient whom the upload has hidden.
+			// The next join must not show either.
+			needsRequest = !attempt.IsSampleVisible() && (isComplete || err != nil)
 		}
 		switch {
 		case err == nil:
@@ -126,8 +132,6 @@ func (runner *runner) runAttempts(ctx context.Context) error {
 		}
 	}
 }
-
-func (runner *runner) isSampleSecret() bool { return runner.study.GetSpec().GetSamplingRate() < 1 }
 
 func (runner *runner) checkApproval() error {
 	_, err := runner.approvals.CheckApproval(runner.approved.Study, runner.approved.Hash)
@@ -167,9 +171,10 @@ func (guard attemptGuard) CheckAdmission() error {
 
 func (guard attemptGuard) CheckUpload() error { return guard.runner.checkApproval() }
 
-func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Attempt) error {
+// contributeUpdate also reports whether the program finished every patient.
+func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Attempt) (isComplete bool, err error) {
 	if err := runner.approvals.CheckWritable(); err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -184,28 +189,34 @@ func (runner *runner) contributeUpdate(ctx context.Context, attempt *client.Atte
 	indexes := runner.placeholders.convertToIndexes(patients)
 	if isEvaluation && len(indexes) == 0 && len(patients) > 0 {
 		// An aggregator skips an evaluation round whose clients name no patients.
-		return errors.New("every evaluation patient is on an unavailable shard")
+		return false, errors.New("every evaluation patient is on an unavailable shard")
 	}
-	return contribute(ctx, indexes, func(ctx context.Context, model *client.Model, update *client.Update) error {
-		offered := &offer{ctx, model, update, isEvaluation, make(chan error, 1)}
-		expired := ctx.Done()
-		if runner.isSampleSecret() {
-			// The call lasts as long as the program is late, which AwaitAttempt must know.
-			expired = nil
-		}
-		for offers := runner.offers; ; offers = nil {
-			select {
-			case offers <- offered:
-			case err := <-offered.result:
-				return err
-			case <-expired:
-				return ctx.Err()
-			case <-runner.sessionCtx.Done():
-				// A program may disconnect as soon as it has finished the attempt.
-				if len(offered.result) == 0 {
-					return errSessionClosed
-				}
+	var hasSucceeded atomic.Bool
+	err = contribute(ctx, indexes, func(ctx context.Context, model *client.Model, update *client.Update) error {
+		err := runner.waitForProgram(&offer{ctx, model, update, isEvaluation, make(chan error, 1)})
+		hasSucceeded.Store(err == nil)
+		return err
+	})
+	return hasSucceeded.Load(), err
+}
+
+// waitForProgram is the trainer of an attempt: it hands offered to the session, and returns the answer.
+func (runner *runner) waitForProgram(offered *offer) error {
+	for offers := runner.offers; ; offers = nil {
+		select {
+		case offers <- offered:
+		case err := <-offered.result:
+			if errors.Is(err, errPatientsUnfinished) {
+				<-offered.ctx.Done()
+			}
+			return err
+		case <-offered.ctx.Done():
+			return offered.ctx.Err()
+		case <-runner.sessionCtx.Done():
+			// A program may disconnect as soon as it has finished the attempt.
+			if len(offered.result) == 0 {
+				return errSessionClosed
 			}
 		}
-	})
+	}
 }

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/account"
-	"github.com/pomona-consortium/pomona/internal/training/agent"
 	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 )
 
@@ -30,10 +28,11 @@ type session struct {
 	placeholders   *placeholderTable
 
 	// study is set by "open", runner by "start", and offer from "next" until "finish".
-	approved approval.Record
-	study    *client.Study
-	runner   *runner
-	offer    *offer
+	protocolVersion int
+	approved        approval.Record
+	study           *client.Study
+	runner          *runner
+	offer           *offer
 }
 
 func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
@@ -124,7 +123,12 @@ func (session *session) handleRequest(request *request) (response, error) {
 		return session.waitForOffer(request.ReportMisses)
 	case operation == "finish" && session.offer != nil:
 		reply := session.describeOffer()
-		session.answerOffer(nil)
+		// In version 1, a program skips a patient by adding nothing.
+		if session.protocolVersion > 1 && session.offer.update.CountUnfinishedPatients() > 0 {
+			session.answerOffer(errPatientsUnfinished)
+		} else {
+			session.answerOffer(nil)
+		}
 		return reply, nil
 	case strings.HasPrefix(operation, "add_") && session.offer != nil:
 		// An update that has expired refuses gradients, which is no fault of the request.
@@ -138,7 +142,7 @@ func (session *session) handleRequest(request *request) (response, error) {
 }
 
 func (session *session) openStudy(request *request) (response, error) {
-	if request.ProtocolVersion != protocolVersion {
+	if request.ProtocolVersion < minProtocolVersion || request.ProtocolVersion > protocolVersion {
 		return response{}, fmt.Errorf(
 			"protocol_version is %d, expected %d: install the package and the agent from the same release",
 			request.ProtocolVersion,
@@ -155,7 +159,7 @@ func (session *session) openStudy(request *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	session.approved, session.study = approved, study
+	session.protocolVersion, session.approved, session.study = request.ProtocolVersion, approved, study
 
 	spec, shapes := study.GetSpec(), [][2]any{}
 	for _, tensor := range spec.GetTensors() {
@@ -167,6 +171,11 @@ func (session *session) openStudy(request *request) (response, error) {
 	header["sampling_rate"] = spec.GetSamplingRate()
 	if settings := spec.GetEvaluation(); settings != nil {
 		header["evaluation_task"] = evaluation.FormatTask(settings.GetTask())
+		groups := []map[string]any{}
+		for _, group := range settings.GetGroupBy() {
+			groups = append(groups, map[string]any{"attribute": group.GetAttribute(), "values": group.GetValues()})
+		}
+		header["evaluation_groups"] = groups
 	}
 	return response{header: header}, nil
 }
@@ -202,7 +211,7 @@ func (session *session) startTraining(request *request) error {
 	if request.PatientCount < 0 || request.PatientCount > len(patients) {
 		return fmt.Errorf("patient_count is %d, expected 0 to %d", request.PatientCount, len(patients))
 	}
-	if err := session.setTrainingTime(request.TrainingSeconds, max(request.PatientCount, len(patients)-request.PatientCount)); err != nil {
+	if err := session.setTiming(request); err != nil {
 		return err
 	}
 	started := &runner{
@@ -218,24 +227,20 @@ func (session *session) startTraining(request *request) error {
 	return nil
 }
 
-// setTrainingTime takes 0 seconds as no declaration.
-func (session *session) setTrainingTime(seconds float64, patientCount int) error {
-	switch spec := session.study.GetSpec(); {
-	case seconds < 0:
-		return fmt.Errorf("training_seconds is %v, expected at least 0", seconds)
-	case seconds > 0:
-		// The upper bound keeps the conversion from overflowing, and exceeds every upload_timeout. A program may use the
-		// whole window, because it does not call AddGradients, whose margin SetTrainingTime adds.
-		trainingTime := time.Duration(agent.ComputeFraction * min(seconds, 1e9) * float64(time.Second))
-		return session.study.SetTrainingTime(max(trainingTime, time.Nanosecond))
-	case agent.CheckDefaultTrainingTime(spec, patientCount) != nil:
-		return fmt.Errorf("%d patients at sampling_rate %v require training_seconds, because a late round is charged: "+
-			"time a round on synthetic rows, and set study.training_seconds before the loop", patientCount, spec.GetSamplingRate())
+func (session *session) setTiming(request *request) error {
+	if request.TrainingSeconds < 0 {
+		return fmt.Errorf("training_seconds is %v, expected at least 0", request.TrainingSeconds)
 	}
-	return nil
+	if session.protocolVersion == 1 {
+		// Its training_seconds is a measurement without a margin, and no deadline.
+		return session.study.SetTiming(client.Timing{SkipUnsampled: true})
+	}
+	// The upper bound keeps the conversion from overflowing, and exceeds every upload_timeout.
+	trainingTime := time.Duration(min(request.TrainingSeconds, 1e9) * float64(time.Second))
+	return session.study.SetTiming(client.Timing{TrainingTime: trainingTime, SkipUnsampled: request.SkipUnsampled})
 }
 
-// waitForOffer answers with the next attempt's weights and sampled patients, or with the study's end. With
+// waitForOffer answers with the next attempt's weights, patients and coins, or with the study's end. With
 // reportsMisses it also answers with the error of a missed attempt, so that the program can say why it waits.
 func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 	session.answerOffer(errRoundAbandoned)
@@ -259,17 +264,21 @@ func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 		}
 	}
 	offer := session.offer
-	id := offer.update.GetAttemptID()
-	deadline, _ := offer.ctx.Deadline()
-	return response{
-		header: map[string]any{
-			"round":         id.GetRound(),
-			"attempt":       id.GetAttempt(),
-			"is_evaluation": offer.isEvaluation,
-			"seconds_left":  time.Until(deadline).Seconds(),
-		},
-		payload: appendValues(appendValues(nil, offer.model.GetWeights()), session.placeholders.convertToValues(offer.update.GetSampledPatients())),
-	}, nil
+	id, patients := offer.update.GetAttemptID(), offer.update.GetPatients()
+	payload := appendValues(appendValues(nil, offer.model.GetWeights()), session.placeholders.convertToValues(patients))
+	if session.protocolVersion > 1 {
+		payload = appendValues(payload, offer.update.GetSamplingCoins())
+	}
+	marginTime, deadline := offer.update.GetDeadlines()
+	header := map[string]any{
+		"round":               id.GetRound(),
+		"attempt":             id.GetAttempt(),
+		"is_evaluation":       offer.isEvaluation,
+		"patient_count":       len(patients),
+		"margin_seconds_left": time.Until(marginTime).Seconds(),
+		"seconds_left":        time.Until(deadline).Seconds(),
+	}
+	return response{header: header, payload: payload}, nil
 }
 
 // describeEnd answers "next" with the reason for which the runner stopped.
@@ -299,57 +308,4 @@ func (session *session) answerOffer(result error) {
 		session.offer.result <- result
 		session.offer = nil
 	}
-}
-
-func (session *session) addToUpdate(request *request) error {
-	update := session.offer.update
-	switch isEvaluation := session.offer.isEvaluation; {
-	case request.Operation == "add_gradient" && !isEvaluation:
-		gradient, err := decodeValues[float32](request.payload)
-		if err != nil {
-			return err
-		}
-		return update.AddGradient(session.placeholders.convertToIndex(request.Patient), gradient)
-	case request.Operation == "add_clipped_sum" && !isEvaluation:
-		sum, err := decodeValues[float64](request.payload)
-		if err != nil {
-			return err
-		}
-		return update.AddClippedSum(sum, request.PatientCount)
-	case request.Operation == "add_evaluation" && isEvaluation:
-		return session.addEvaluation(request.payload)
-	case request.Operation == "add_unlabeled" && isEvaluation:
-		patients, err := decodeValues[client.PatientIndex](request.payload)
-		for _, value := range patients {
-			err = cmp.Or(err, update.AddEvaluation(session.placeholders.convertToIndex(value), nil))
-		}
-		return err
-	default:
-		return fmt.Errorf("operation is %.32q, which does not apply to a round with is_evaluation %t", request.Operation, isEvaluation)
-	}
-}
-
-type evaluatedRow struct {
-	Patient client.PatientIndex
-	Row     evaluation.Row
-}
-
-// addEvaluation takes each run of rows with the same patient as all of that patient's rows.
-func (session *session) addEvaluation(payload []byte) error {
-	evaluated, err := decodeValues[evaluatedRow](payload)
-	if err != nil {
-		return err
-	}
-	var rows []evaluation.Row
-	for position, current := range evaluated {
-		rows = append(rows, current.Row)
-		if position+1 < len(evaluated) && evaluated[position+1].Patient == current.Patient {
-			continue
-		}
-		if err := session.offer.update.AddEvaluation(session.placeholders.convertToIndex(current.Patient), rows); err != nil {
-			return err
-		}
-		rows = rows[:0]
-	}
-	return nil
 }

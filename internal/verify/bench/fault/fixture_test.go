@@ -118,6 +118,7 @@ func startFixture(t *testing.T, faults []workload.Fault) *fixture {
 		loaded, err := client.LoadConfig(path)
 		testutil.RequireNoError(t, err)
 		loaded.Proxy, loaded.Logger, loaded.DiscardAccount = fixture.GetProxyURL(principal), logger, true
+		loaded.Timing.SendImmediately = true
 		return loaded
 	}
 	fixture.operator, err = client.NewLedger(loadConfig(localcluster.AdminPrincipal))

@@ -241,6 +241,7 @@ func (generator *Generator) issueConfig(principal identity.Principal, ledgerAddr
 		Logger:          generator.Logger,
 		RetryDelay:      retryDelay,
 		DiscardAccount:  true,
+		Timing:          client.Timing{SendImmediately: true},
 		WrapTransport:   func(next http.RoundTripper) http.RoundTripper { return &tracingTransport{generator, next} },
 	}
 	if generator.ListRelayAddresses != nil {

@@ -85,7 +85,7 @@ func prepareRounds(ctx context.Context, job *job, agentConfigPaths []string) (*r
 		if err != nil {
 			return nil, err
 		}
-		agentConfig.DiscardAccount = true
+		agentConfig.DiscardAccount, agentConfig.Timing.SendImmediately = true, true
 		agent, err := client.NewAgent(agentConfig)
 		if err != nil {
 			return nil, err

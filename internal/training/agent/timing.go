@@ -1,0 +1,141 @@
+package agent
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// The service sees when an upload arrives, and no charge covers that. So three rules hold at every sampling rate:
+//
+//  1. The deadline and the send time are fixed before the trainer starts, from public values (this file).
+//  2. The trainer computes every admitted patient, and the sampling coins only weight the sum (update.go).
+//  3. An upload lacks at most one unfinished patient, who had half of the training time alone (progress.go).
+//
+// journal/fixed-send-time.md has the argument.
+const (
+	// These are fractions of one interval that starts with training, and ends at the upload deadline at the latest.
+	// The gap after training absorbs sealing, and the random send time spreads a round's uploads.
+	trainingEndFraction = 0.65
+	sendStartFraction   = 0.75
+	sendSpreadFraction  = 0.1
+
+	// firstTrainingTime is the default at a sampling rate of 1 until the trainer has been late.
+	firstTrainingTime = 2 * time.Second
+)
+
+// Timing is what a hospital declares about its trainer. Package client documents the fields, and the zero value is safe.
+type Timing struct {
+	TrainingTime    time.Duration
+	SkipUnsampled   bool
+	SendImmediately bool
+}
+
+func (timing Timing) validate() error {
+	if timing.TrainingTime < 0 {
+		return fmt.Errorf("Timing.TrainingTime is %v, expected at least 0", timing.TrainingTime)
+	}
+	return nil
+}
+
+// SetTiming replaces the agent's Timing for the attempts that AwaitAttempt returns afterwards.
+func (study *Study) SetTiming(timing Timing) error {
+	if err := timing.validate(); err != nil {
+		return err
+	}
+	study.timing.Store(&timing)
+	return nil
+}
+
+// GetTrainingWindow returns the most training time that an attempt allows if joining lasts until join_timeout, and if it
+// closes at once.
+func (study *Study) GetTrainingWindow() (shortest, longest time.Duration) {
+	return study.feed.computeTrainingWindow()
+}
+
+func (feed *feed) computeTrainingWindow() (shortest, longest time.Duration) {
+	uploadTimeout, joinTimeout := feed.spec.GetUploadTimeout().AsDuration(), feed.spec.GetJoinTimeout().AsDuration()
+	return scaleDuration(uploadTimeout-joinTimeout, trainingEndFraction), scaleDuration(uploadTimeout, trainingEndFraction)
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+// IsSampleVisible reports whether the trainer gets only the sampled patients of a secret sample. Its failure or lateness
+// then depends on the coins, so the client must not drop out over it.
+func (attempt *Attempt) IsSampleVisible() bool {
+	return attempt.timing.SkipUnsampled && attempt.getMechanism().SamplingRate < 1
+}
+
+// selectTrainingTime returns the time that the trainer gets if the upload deadline allows it.
+//
+// Without a declared time, a short default keeps the rounds of a small study short. It grows only after a dropout, which the
+// service has seen, so it reveals no duration. It grows in two steps because each dropout delays the study by upload_timeout.
+func (attempt *Attempt) selectTrainingTime() time.Duration {
+	_, longest := attempt.feed.computeTrainingWindow()
+	switch lateCount := attempt.trainer.lateCount.Load(); {
+	case attempt.timing.TrainingTime > 0:
+		return min(attempt.timing.TrainingTime, longest)
+	case attempt.timing.SendImmediately || attempt.getMechanism().SamplingRate < 1 || lateCount > 1:
+		return longest
+	case lateCount == 1:
+		return min(max(longest/3, 2*firstTrainingTime), longest)
+	default:
+		return min(firstTrainingTime, longest)
+	}
+}
+
+// schedule is the timing of one update. It depends on no record and no sampling coin.
+type schedule struct {
+	startTime, deadline time.Time
+	// sendTime is zero with Timing.SendImmediately.
+	sendTime time.Time
+	// requestedTime is the result of selectTrainingTime.
+	requestedTime time.Duration
+}
+
+func (schedule schedule) getTrainingTime() time.Duration {
+	return schedule.deadline.Sub(schedule.startTime)
+}
+
+// getMarginTime returns the time by which all other patients must have finished if one is to count as zero.
+func (schedule schedule) getMarginTime() time.Time {
+	return schedule.startTime.Add(schedule.getTrainingTime() / 2)
+}
+
+// isExpired reports whether a result is too late for the update. Without a send time, no lateness can move the upload.
+func (schedule schedule) isExpired(now time.Time) bool {
+	return !schedule.sendTime.IsZero() && !now.Before(schedule.deadline)
+}
+
+// planSchedule starts the training time now. It must precede the trainer.
+func (attempt *Attempt) planSchedule(uploadDeadline time.Time) (schedule, error) {
+	now, requestedTime := time.Now(), attempt.selectTrainingTime()
+	if attempt.timing.SendImmediately {
+		return schedule{startTime: now, deadline: uploadDeadline, requestedTime: requestedTime}, nil
+	}
+	trainingTime := min(requestedTime, scaleDuration(uploadDeadline.Sub(now), trainingEndFraction))
+	// A late trainer that sees the sample is charged for noise, so it drops out now if the aggregator or a download has shortened
+	// its time. Otherwise the aggregator could also shorten the time until the sample's size decides the result.
+	if attempt.IsSampleVisible() {
+		shortest, _ := attempt.feed.computeTrainingWindow()
+		minTime := shortest / 2
+		if attempt.timing.TrainingTime > 0 {
+			minTime = attempt.timing.TrainingTime
+		}
+		if trainingTime < minTime {
+			return schedule{}, fmt.Errorf("%v is left for training, expected at least %v if unsampled patients are skipped: %w",
+				trainingTime.Round(time.Millisecond), minTime, ErrTrainerTooSlow)
+		}
+	}
+	sendFraction := (sendStartFraction + sendSpreadFraction*rand.Float64()) / trainingEndFraction
+	return schedule{now, now.Add(trainingTime), now.Add(scaleDuration(trainingTime, sendFraction)), requestedTime}, nil
+}
+
+// isShortened reports whether an absent client or a slow download took training time, so that lateness is no fault of the trainer.
+func (attempt *Attempt) isShortened(schedule schedule) bool {
+	shortest, longest := attempt.feed.computeTrainingWindow()
+	// A time below the second value means that joining lasted until about join_timeout.
+	return schedule.getTrainingTime() < min(schedule.requestedTime, shortest+(longest-shortest)/10)
+}

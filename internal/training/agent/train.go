@@ -1,0 +1,125 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/study/model"
+)
+
+// Trainer adds the gradients of update's patients, taken at model.
+type Trainer func(ctx context.Context, model *model.Model, update *Update) error
+
+// trainerState is what a Study knows about its trainer, or about its evaluator. It is safe for concurrent use.
+type trainerState struct {
+	// lateCount is the number of dropouts that have raised the default training time.
+	lateCount atomic.Int32
+	failures  failureMonitor
+	// runningCalls maps a patient.Index to a chan struct{}, which is closed when the patient's call of AddGradients or
+	// AddEvaluatedPatients returns.
+	runningCalls sync.Map
+}
+
+func (study *Study) selectTrainer(isEvaluation bool) *trainerState {
+	if isEvaluation {
+		return &study.evaluator
+	}
+	return &study.trainer
+}
+
+// Train calls trainer, and returns by the deadline whatever trainer does. An error means that the client has dropped out.
+func (update *Update) Train(ctx context.Context, model *model.Model, trainer Trainer) error {
+	if err := update.attempt.checkRoundKind(false); err != nil {
+		return err
+	}
+	return update.runTrainer(ctx, model, trainer)
+}
+
+func (update *Update) runTrainer(ctx context.Context, model *model.Model, trainer Trainer) error {
+	update.hasTrainer.Store(true)
+	trainerCtx, cancel := context.WithDeadline(ctx, update.schedule.deadline)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- recoverPanic(func() error { return trainer(trainerCtx, model, update) }) }()
+	var trainerErr error
+	select {
+	case trainerErr = <-result:
+	case <-trainerCtx.Done():
+	}
+	if err := ctx.Err(); err != nil {
+		update.discardUnsealed()
+		return update.attempt.wrapError("train", err)
+	}
+	return update.endTraining(trainerErr, !time.Now().Before(update.schedule.deadline))
+}
+
+// recoverPanic calls the user's code, and converts its panic to an error.
+func recoverPanic(call func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("trainer panicked: %v", value)
+		}
+	}()
+	return call()
+}
+
+// endTraining closes the update to results, and decides what it uploads. After an error the update is discarded.
+func (update *Update) endTraining(trainerErr error, isLate bool) error {
+	attempt := update.attempt
+	update.mutex.Lock()
+	if update.stage != stageOpen {
+		update.mutex.Unlock()
+		return errUpdateClosed
+	}
+	update.stage = stageTrained
+	progress, nonFiniteCount := update.progress, update.countNonFiniteResults()
+	// A trainer that returns in time has skipped the remaining patients on purpose. What it returns later says nothing.
+	if isLate {
+		trainerErr = progress.checkDeadline(update.schedule)
+	}
+	if !attempt.IsSampleVisible() {
+		trainerErr = cmp.Or(trainerErr, progress.checkFailures(nonFiniteCount))
+	}
+	if trainerErr != nil && update.accumulator != nil {
+		update.accumulator.Reset()
+	}
+	update.mutex.Unlock()
+
+	err := attempt.wrapError("train", update.recordResult(trainerErr, isLate))
+	// Each entry is logged in the background, because a blocked log must not delay the upload.
+	switch {
+	case err != nil && !attempt.IsSampleVisible():
+		update.discardUnsealed()
+		return err
+	case err != nil:
+		go attempt.agent.logger.Error("uploading noise only, for which the patients are charged", "error", err)
+	case progress.failedCount+nonFiniteCount > 0 || isLate && progress.countUnfinished() > 0:
+		go attempt.getLogger().Warn("patients count as zero; these counts must not leave the hospital",
+			"failed_count", progress.failedCount, "non_finite_count", nonFiniteCount, "unfinished_count", progress.countUnfinished())
+	}
+	return nil
+}
+
+// recordResult counts the attempt toward ErrTrainerFailing, and returns trainerErr with the remedy for lateness.
+func (update *Update) recordResult(trainerErr error, isLate bool) error {
+	attempt := update.attempt
+	if !isLate || !errors.Is(trainerErr, ErrTrainerTooSlow) {
+		attempt.trainer.failures.recordTrainerResult(trainerErr)
+		return trainerErr
+	}
+	_, longest := attempt.feed.computeTrainingWindow()
+	err := fmt.Errorf("%w; set Timing.TrainingTime or training_seconds, which the study's upload_timeout limits to %v", trainerErr, longest)
+	switch {
+	case attempt.timing.TrainingTime == 0 && update.schedule.requestedTime < longest:
+		attempt.trainer.lateCount.Add(1)
+		return fmt.Errorf("%w; the next attempt has up to %v", err, attempt.selectTrainingTime())
+	case attempt.IsSampleVisible() || !attempt.isShortened(update.schedule):
+		attempt.trainer.failures.recordTrainerResult(err)
+	}
+	return err
+}

@@ -155,7 +155,7 @@ func (result budgetResult) printText(writer io.Writer) {
 			fmt.Fprintf(writer, "  studies\t%s\n", spend.Committed.formatAsSpend())
 			continue
 		}
-		fmt.Fprintf(writer, "  study %s\t%s in %s (epsilon %s alone), %s\n", spend.Study, spend.Committed.formatAsSpend(),
+		fmt.Fprintf(writer, "  study %s\t%s in %s (epsilon at policy order %s), %s\n", spend.Study, spend.Committed.formatAsSpend(),
 			formatCount(spend.RoundCount, "round"), formatUpperBound(spend.Epsilon), spend.formatShareAndDates())
 	}
 	fmt.Fprintf(writer, "Reserved:\t%s\n", result.Reserved.formatAsSpend())

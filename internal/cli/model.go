@@ -31,32 +31,6 @@ type modelResult struct {
 	Evaluation *evaluationResult `json:"evaluation,omitempty"`
 }
 
-type evaluationResult struct {
-	Loss         float64  `json:"loss"`
-	Accuracy     *float64 `json:"accuracy,omitempty"`
-	AUROC        *float64 `json:"auroc,omitempty"`
-	PatientCount float64  `json:"patient_count"`
-	Noise        float64  `json:"noise"`
-}
-
-func newEvaluationResult(metrics *pomonav1.Evaluation) *evaluationResult {
-	if metrics == nil {
-		return nil
-	}
-	return &evaluationResult{metrics.Loss, metrics.Accuracy, metrics.Auroc, metrics.PatientCount, metrics.Noise}
-}
-
-func (result *evaluationResult) formatMetrics() string {
-	text := fmt.Sprintf("loss %.4g", result.Loss)
-	if result.Accuracy != nil {
-		text += fmt.Sprintf(", accuracy %.3f ± %.3f", *result.Accuracy, result.Noise)
-	}
-	if result.AUROC != nil {
-		text += fmt.Sprintf(", AUROC %.3f", *result.AUROC)
-	}
-	return text
-}
-
 func newModelResult(model *pomonav1.ModelVersion) modelResult {
 	return modelResult{
 		Version:    model.GetVersion(),
@@ -81,13 +55,16 @@ func (app *application) newModelListCommand() *cobra.Command {
 			models := convertAll(response.GetModels(), newModelResult)
 			return app.printResult(map[string]any{"models": models}, func(writer io.Writer) {
 				fmt.Fprintln(writer, "VERSION\tBYTES\tPINNED\tSHA-256")
+				note := ""
 				for _, model := range models {
 					fmt.Fprintf(writer, "%d\t%d\t%t\t%s", model.Version, model.SizeBytes, model.IsPinned, model.SHA256)
 					if model.Evaluation != nil {
 						fmt.Fprint(writer, "\t", model.Evaluation.formatMetrics())
+						note = "\n" + model.Evaluation.formatNote() + "\n"
 					}
 					fmt.Fprintln(writer)
 				}
+				fmt.Fprint(writer, note)
 			})
 		}),
 	}
@@ -122,7 +99,7 @@ func (app *application) newModelDownloadCommand() *cobra.Command {
 			fmt.Fprintf(writer, "Saved version %d to %s (%d bytes, SHA-256 %s).\n",
 				result.Version, result.Path, result.SizeBytes, result.SHA256)
 			if result.Evaluation != nil {
-				fmt.Fprintf(writer, "Its evaluation gave %s.\n", result.Evaluation.formatMetrics())
+				fmt.Fprintf(writer, "Its evaluation gave %s.\n%s\n", result.Evaluation.formatMetrics(), result.Evaluation.formatNote())
 			}
 		})
 	})

@@ -14,13 +14,14 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/study/studyfile"
+	"github.com/pomona-consortium/pomona/internal/study/studyplan"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 func (app *application) newStudyCommand() *cobra.Command {
 	return newGroupCommand("study", "Plan, create, follow and control studies",
 		app.newStudyCreateCommand(), app.newStudyHashCommand(), app.newStudyPlanCommand(),
-		app.newStudyListCommand(), app.newStudyShowCommand(), app.newStudyWatchCommand(),
+		app.newStudyListCommand(), app.newStudyShowCommand(), app.newStudyWatchCommand(), app.newStudyResultsCommand(),
 		app.newStudyStateCommand("pause", "Start no more rounds until the study is resumed", pomonav1.StudyState_STUDY_STATE_PAUSED),
 		app.newStudyResumeCommand(),
 		app.newStudyStateCommand("stop", "End a study for good; its models stay readable", pomonav1.StudyState_STUDY_STATE_STOPPED))
@@ -41,9 +42,31 @@ type studyResult struct {
 	AllowNoisyRounds  bool   `json:"allow_noisy_rounds"`
 	// WaitsForHospitals means that the study is due, and that no hospital has asked for its first round.
 	WaitsForHospitals bool `json:"waits_for_hospitals,omitempty"`
-	// Costs is set by describeStudyWithCosts.
+	// studyEpsilons and Costs are set by describeStudyWithCosts.
+	*studyEpsilons
 	Costs []policyCost `json:"costs,omitempty"`
 	spec  *studyspec.Spec
+}
+
+// studyEpsilons has the study epsilon of all planned rounds, and that of the charged ones.
+type studyEpsilons struct {
+	Epsilon      float64 `json:"epsilon"`
+	SpentEpsilon float64 `json:"spent_epsilon"`
+	Delta        float64 `json:"delta"`
+}
+
+func computeStudyEpsilons(study *pomonav1.Study, spec *studyspec.Spec) (epsilons *studyEpsilons, err error) {
+	epsilons = &studyEpsilons{Delta: defaultStudyDelta}
+	if epsilons.Epsilon, _, err = studyplan.ListRounds(spec).ComputeEpsilon(defaultStudyDelta); err != nil {
+		return nil, err
+	}
+	epsilons.SpentEpsilon, _, err = studyplan.ListChargedRounds(spec, study).ComputeEpsilon(defaultStudyDelta)
+	return epsilons, err
+}
+
+func (epsilons *studyEpsilons) formatValues() string {
+	return fmt.Sprintf("at most %s spent, of %s planned, at delta %v",
+		formatUpperBound(epsilons.SpentEpsilon), formatUpperBound(epsilons.Epsilon), epsilons.Delta)
 }
 
 func newStudyResult(study *pomonav1.Study) (studyResult, error) {
@@ -70,8 +93,19 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 
 func (session *session) describeStudyWithCosts(ctx context.Context, study *pomonav1.Study) (studyResult, error) {
 	result, err := newStudyResult(study)
-	if err == nil {
-		result.Costs, err = session.fetchStudyCosts(ctx, study, result.spec, result.RoundCount)
+	if err != nil {
+		return result, err
+	}
+	if result.studyEpsilons, err = computeStudyEpsilons(study, result.spec); err != nil {
+		return result, err
+	}
+	policies, err := session.fetchVisiblePolicies(ctx)
+	if err != nil {
+		return result, err
+	}
+	result.Costs, err = computeStudyCosts(policies, study, result.spec, result.RoundCount)
+	for id := 0; id < len(policies) && err == nil; id++ {
+		result.Costs[id].Spent, err = computeSpentAmount(policies[id], study, result.spec)
 	}
 	return result, err
 }
@@ -93,6 +127,9 @@ func (result studyResult) printText(writer io.Writer) {
 		fmt.Fprintln(writer, "Waits for:\t"+awaitedApprovalsText)
 	}
 	fmt.Fprintf(writer, "Rounds:\t%d of %d\nLatest version:\t%d\n", result.ChargedRoundCount, result.RoundCount, result.LatestVersion)
+	if result.studyEpsilons != nil {
+		fmt.Fprintf(writer, "Study epsilon:\t%s\n", result.formatValues())
+	}
 	if result.AllowNoisyRounds {
 		fmt.Fprintln(writer, "Noisy rounds:\tallowed")
 	}
@@ -231,7 +268,7 @@ type tensorResult struct {
 func (app *application) newStudyShowCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "show NAME",
-		Short:   "Print a study's progress, hash and every setting",
+		Short:   "Print a study's progress, what it has spent and planned, its hash and every setting",
 		Example: "  pomona study show heart",
 		Args:    requireArguments("NAME"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
@@ -269,6 +306,7 @@ func (app *application) printStudyDetails(study studyResult) error {
 		study.printText(writer)
 		fmt.Fprintf(writer, "Parameters:\t%d\nInitial weights:\t%s\n", result.ParameterCount, result.InitialWeightsSHA256)
 		printCosts(writer, study.Costs)
+		printSpentCosts(writer, study.Costs)
 		fmt.Fprintln(writer, "\nSETTING\tVALUE")
 		for _, setting := range settings {
 			fmt.Fprintf(writer, "%s\t%v\n", setting.Key, setting.Value)

@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyfile"
 	"github.com/pomona-consortium/pomona/internal/study/studyplan"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
@@ -28,28 +29,38 @@ type planOptions struct {
 }
 
 type planResult struct {
-	Name            string          `json:"name"`
-	RoundCount      uint64          `json:"round_count"`
-	NoiseMultiplier float64         `json:"noise_multiplier"`
-	Epsilon         float64         `json:"epsilon"`
-	Delta           float64         `json:"delta"`
-	Order           int             `json:"order"`
-	HospitalCount   int             `json:"hospital_count"`
-	CohortSize      int             `json:"cohort_size"`
-	Noise           studyplan.Noise `json:"noise"`
+	Name            string                `json:"name"`
+	RoundCount      uint64                `json:"round_count"`
+	NoiseMultiplier float64               `json:"noise_multiplier"`
+	Epsilon         float64               `json:"epsilon"`
+	Delta           float64               `json:"delta"`
+	Order           int                   `json:"order"`
+	HospitalCount   int                   `json:"hospital_count"`
+	CohortSize      int                   `json:"cohort_size"`
+	Noise           studyplan.Noise       `json:"noise"`
+	Evaluation      *evaluationPlanResult `json:"evaluation,omitempty"`
 	// Policies is nil without a cluster.
 	Policies []*policyPlanResult `json:"policies"`
 	spec     *studyspec.Spec
+	// settings are those of spec before its defaults.
+	settings *pomonav1.StudySpec
+}
+
+type evaluationPlanResult struct {
+	RoundCount      uint64                `json:"round_count"`
+	NoiseMultiplier float64               `json:"noise_multiplier"`
+	HalfWidths      evaluation.HalfWidths `json:"half_widths_in_patients"`
 }
 
 type policyPlanResult struct {
-	Policy            string     `json:"policy"`
-	RoundCost         renyiValue `json:"round_cost"`
-	Epsilon           float64    `json:"epsilon"`
-	AllowanceShare    float64    `json:"allowance_share,omitempty"`
-	MaxAllowanceShare float64    `json:"max_allowance_share"`
-	AllowedRoundCount uint64     `json:"allowed_round_count"`
-	CanFinish         bool       `json:"can_finish"`
+	Policy               string     `json:"policy"`
+	RoundCost            renyiValue `json:"round_cost"`
+	EvaluationRoundCost  renyiValue `json:"evaluation_round_cost,omitempty"`
+	EpsilonAtPolicyOrder float64    `json:"epsilon"`
+	AllowanceShare       float64    `json:"allowance_share,omitempty"`
+	MaxAllowanceShare    float64    `json:"max_allowance_share"`
+	AllowedRoundCount    uint64     `json:"allowed_round_count"`
+	CanFinish            bool       `json:"can_finish"`
 	// AllowanceShare and MinNoiseMultiplier are absent for a policy without capacity.
 	MinNoiseMultiplier float64             `json:"min_noise_multiplier,omitempty"`
 	Forecast           *studyplan.Forecast `json:"forecast,omitempty"`
@@ -61,8 +72,8 @@ func (app *application) newStudyPlanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan FILE",
 		Short: "Print what a study file would cost, and how much noise it would have",
-		Long: `Print the epsilon that a study would spend, or the noise multiplier for --target-epsilon, and the
-expected noise relative to the clip norm. This needs no cluster, and creates nothing.
+		Long: `Print the study epsilon, or the noise multiplier for --target-epsilon, the expected noise relative
+to the clip norm, and the width of an evaluation's intervals. This needs no cluster, and creates nothing.
 
 With a configuration, it also shows for each policy whether the study can finish within its limit: the
 lower of its own max_allowance_share and the policy's.
@@ -76,8 +87,8 @@ The operator and auditors also get a forecast of how many enrolled patients woul
 	}
 	options.flags = command.Flags()
 	options.flags.Float64Var(&options.targetEpsilon, "target-epsilon", 0,
-		"plan with the smallest noise multiplier that spends at most epsilon `E`")
-	options.flags.Float64Var(&options.delta, "delta", 1e-5, "delta `D` at which the study's own epsilon is stated")
+		"plan with the smallest noise multiplier whose study epsilon is at most `E`")
+	options.flags.Float64Var(&options.delta, "delta", defaultStudyDelta, "delta `D` at which the study epsilon is stated")
 	options.flags.IntVar(&options.hospitalCount, "hospitals", 0,
 		"`COUNT` of hospitals that share the clients (default: the manifest's, at most client_count)")
 	options.flags.IntVar(&options.cohortSize, "cohort-size", 0, "expected `COUNT` of patients in a round (default: max_cohort_size)")
@@ -86,13 +97,18 @@ The operator and auditors also get a forecast of how many enrolled patients woul
 }
 
 func (app *application) planStudy(ctx context.Context, path string, options planOptions) error {
-	spec, err := buildPlannedSpec(path, options)
+	file, err := readPlannedFile(path, options)
+	if err != nil {
+		return err
+	}
+	spec, err := file.BuildSpec()
 	if err != nil {
 		return err
 	}
 	result := &planResult{
 		Name: spec.GetName(), RoundCount: spec.GetRoundCount(), NoiseMultiplier: spec.GetNoiseMultiplier(), Delta: options.delta,
-		HospitalCount: int(spec.GetClientCount()), CohortSize: cmp.Or(options.cohortSize, int(spec.GetMaxCohortSize())), spec: spec,
+		HospitalCount: int(spec.GetClientCount()), CohortSize: cmp.Or(options.cohortSize, int(spec.GetMaxCohortSize())),
+		spec: spec, settings: file.Settings,
 	}
 	if options.flags.Changed("hospitals") &&
 		(options.hospitalCount < studyspec.MinClientCount || options.hospitalCount > result.HospitalCount) {
@@ -102,7 +118,7 @@ func (app *application) planStudy(ctx context.Context, path string, options plan
 	if options.flags.Changed("cohort-size") && (options.cohortSize < 1 || uint64(options.cohortSize) > spec.GetMaxCohortSize()) {
 		return newUsageError("--cohort-size is %d, expected 1 to max_cohort_size %d", options.cohortSize, spec.GetMaxCohortSize())
 	}
-	if result.Epsilon, result.Order, err = studyplan.GetRounds(spec).ComputeEpsilon(options.delta); err != nil {
+	if result.Epsilon, result.Order, err = studyplan.ListRounds(spec).ComputeEpsilon(options.delta); err != nil {
 		return newFlagError(err)
 	}
 	if !options.isOffline {
@@ -114,11 +130,19 @@ func (app *application) planStudy(ctx context.Context, path string, options plan
 	if result.Noise, err = studyplan.EstimateNoise(spec, result.HospitalCount, result.CohortSize); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if evaluation.HasOwnSum(spec.StudySpec) {
+		result.Evaluation = &evaluationPlanResult{
+			RoundCount: evaluation.CountRounds(spec.StudySpec, result.RoundCount), NoiseMultiplier: spec.Evaluation.NoiseMultiplier,
+		}
+		if result.Evaluation.HalfWidths, err = studyplan.EstimateEvaluationNoise(spec, result.HospitalCount); err != nil {
+			return fmt.Errorf("%s: evaluation: %w", path, err)
+		}
+	}
 	return app.printResult(result, result.printText)
 }
 
-// buildPlannedSpec reads a study file, and replaces its noise multiplier under --target-epsilon.
-func buildPlannedSpec(path string, options planOptions) (*studyspec.Spec, error) {
+// readPlannedFile reads a study file, and replaces its noise multiplier under --target-epsilon.
+func readPlannedFile(path string, options planOptions) (*studyfile.File, error) {
 	file, err := studyfile.Read(path)
 	if err != nil {
 		return nil, err
@@ -127,19 +151,16 @@ func buildPlannedSpec(path string, options planOptions) (*studyspec.Spec, error)
 		if !(options.targetEpsilon > 0 && options.targetEpsilon <= math.MaxFloat64) {
 			return nil, newUsageError("--target-epsilon is %v, expected a finite value above 0", options.targetEpsilon)
 		}
-		// A provisional value lets BuildSpec validate and complete the settings that the search uses.
+		// A provisional value lets BuildSpec validate the settings that the search uses.
 		file.Settings.NoiseMultiplier = cmp.Or(file.Settings.NoiseMultiplier, 1)
-		provisional, err := file.BuildSpec()
-		if err != nil {
+		if _, err := file.BuildSpec(); err != nil {
 			return nil, err
 		}
-		if file.Settings.NoiseMultiplier, err = studyplan.GetRounds(provisional).FindNoiseMultiplier(
-			options.targetEpsilon, options.delta,
-		); err != nil {
+		if file.Settings.NoiseMultiplier, err = studyplan.FindNoiseMultiplier(file.Settings, options.targetEpsilon, options.delta); err != nil {
 			return nil, newFlagError(err)
 		}
 	}
-	return file.BuildSpec()
+	return file, nil
 }
 
 // planPolicies adds to result the parts that need the cluster.
@@ -158,20 +179,21 @@ func (app *application) planPolicies(ctx context.Context, result *planResult) er
 	var plansByPolicyID [math.MaxUint8 + 1]*policyPlanResult
 	canReadBudgets := session.principal.Role == identity.RoleOperator || session.principal.Role == identity.RoleAuditor
 	for _, policy := range policies {
-		plan, err := studyplan.PlanPolicy(studyplan.GetRounds(result.spec), policy, result.spec.ComputeAllowedShare(policy, nil))
+		plan, err := studyplan.PlanPolicy(result.spec, policy, result.spec.ComputeAllowedShare(policy, nil))
 		if err != nil {
 			return fmt.Errorf("policy %q: %w", policy.GetName(), err)
 		}
 		entry := &policyPlanResult{
-			Policy:             policy.GetName(),
-			RoundCost:          renyiValue(plan.RoundCostUnits),
-			Epsilon:            plan.Epsilon,
-			AllowanceShare:     plan.AllowanceShare,
-			AllowedRoundCount:  plan.AllowedRoundCount,
-			CanFinish:          plan.AllowedRoundCount == result.RoundCount,
-			MinNoiseMultiplier: plan.MinNoiseMultiplier,
-			MaxAllowanceShare:  plan.AllowedShare,
-			plan:               plan,
+			Policy:               policy.GetName(),
+			RoundCost:            renyiValue(plan.TrainingRoundUnits),
+			EvaluationRoundCost:  renyiValue(plan.EvaluationRoundUnits),
+			EpsilonAtPolicyOrder: plan.EpsilonAtPolicyOrder,
+			AllowanceShare:       plan.AllowanceShare,
+			AllowedRoundCount:    plan.AllowedRoundCount,
+			CanFinish:            plan.AllowedRoundCount == result.RoundCount,
+			MinNoiseMultiplier:   studyplan.FindFittingNoiseMultiplier(result.settings, policy, plan.AllowedShare),
+			MaxAllowanceShare:    plan.AllowedShare,
+			plan:                 plan,
 		}
 		if canReadBudgets {
 			entry.Forecast = &studyplan.Forecast{}
@@ -184,7 +206,7 @@ func (app *application) planPolicies(ctx context.Context, result *planResult) er
 	return session.visitBudgets(ctx, func(policyID uint8, remainingUnits uint64) {
 		// A policy that is newer than the list has no plan.
 		if entry := plansByPolicyID[policyID]; entry != nil {
-			entry.Forecast.AddPatient(entry.plan, result.RoundCount, remainingUnits)
+			entry.Forecast.AddPatient(entry.plan, remainingUnits)
 		}
 	})
 }
@@ -232,17 +254,20 @@ func (result *planResult) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Study:\t%s, %s at sampling_rate %v\n",
 		result.Name, formatCount(result.RoundCount, "round"), spec.GetSamplingRate())
 	fmt.Fprintf(writer, "Noise multiplier:\t%v\n", result.NoiseMultiplier)
-	fmt.Fprintf(writer, "Epsilon:\tat most %s at delta %v, for this study alone\n", formatUpperBound(result.Epsilon), result.Delta)
+	fmt.Fprintf(writer, "Study epsilon:\tat most %s at delta %v\n", formatUpperBound(result.Epsilon), result.Delta)
 	fmt.Fprintf(writer, "Noise in the sum:\t%.3g x clip_norm per coordinate, with %d clients at %d hospitals; at most %s with any roster\n",
 		result.Noise.Deviation, spec.GetClientCount(), result.HospitalCount, formatUpperBound(result.Noise.MaxDeviation))
 	fmt.Fprintf(writer, "Noise in the mean:\t%.3g x clip_norm over all %s, with %s in a round\n",
 		result.Noise.MeanNorm, formatCount(spec.ParameterCount, "parameter"), formatCount(result.CohortSize, "patient"))
+	if result.Evaluation != nil {
+		result.Evaluation.printText(writer)
+	}
 	if len(result.Policies) == 0 {
 		fmt.Fprintln(writer, "\nmax_allowance_share is not checked, because that needs a cluster with a policy.")
 		return
 	}
 
-	fmt.Fprintln(writer, "\nPOLICY\tEPSILON AT ITS ORDER\tALLOWANCE SHARE\tLIMIT\tUNDER THE LIMIT")
+	fmt.Fprintln(writer, "\nPOLICY\tEPSILON AT POLICY ORDER\tALLOWANCE SHARE\tLIMIT\tUNDER THE LIMIT")
 	for _, policy := range result.Policies {
 		verdict := fmt.Sprintf("%d of %d rounds fit", policy.AllowedRoundCount, result.RoundCount)
 		if policy.CanFinish {
@@ -250,7 +275,7 @@ func (result *planResult) printText(writer io.Writer) {
 		} else if policy.MinNoiseMultiplier > 0 {
 			verdict += fmt.Sprintf("; all fit at noise_multiplier %v", policy.MinNoiseMultiplier)
 		}
-		fmt.Fprintf(writer, "%s\t%s\t%s\t%v\t%s\n", policy.Policy, formatUpperBound(policy.Epsilon),
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%v\t%s\n", policy.Policy, formatUpperBound(policy.EpsilonAtPolicyOrder),
 			formatAllowanceShare(policy.AllowanceShare), policy.MaxAllowanceShare, verdict)
 	}
 	if result.Policies[0].Forecast != nil {
@@ -258,6 +283,25 @@ func (result *planResult) printText(writer io.Writer) {
 		for _, policy := range result.Policies {
 			fmt.Fprintf(writer, "%s\t%d\t%d\t%d\n",
 				policy.Policy, policy.Forecast.PatientCount, policy.Forecast.DeniedFirstRoundCount, policy.Forecast.DeniedLastRoundCount)
+		}
+	}
+}
+
+func (result *evaluationPlanResult) printText(writer io.Writer) {
+	widths := result.HalfWidths
+	fmt.Fprintf(writer, "Evaluation:\t%s at noise_multiplier %v, with 95%% intervals of about\n",
+		formatCount(result.RoundCount, "round"), result.NoiseMultiplier)
+	for _, line := range []struct {
+		name, divisor string
+		halfWidth     float64
+	}{
+		{"loss", "patients", widths.Loss},
+		{"accuracy", "patients", widths.Accuracy},
+		{"AUROC", "patients of label 1", widths.AUROC},
+		{"calibration", "patients of label 1", widths.Calibration},
+	} {
+		if line.halfWidth > 0 {
+			fmt.Fprintf(writer, "  %s\t± %.4g divided by the evaluated %s\n", line.name, line.halfWidth, line.divisor)
 		}
 	}
 }

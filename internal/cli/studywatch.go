@@ -67,6 +67,8 @@ type studyWatcher struct {
 	nextRound    uint64
 	nextAttempt  uint32
 	printedState string
+	// hasPrintedNote limits the note on reading an evaluation to the first one.
+	hasPrintedNote bool
 }
 
 type attemptEvent struct {
@@ -107,6 +109,9 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 	}
 	if state := study.formatState(); state != watcher.printedState {
 		watcher.printedState = state
+		if study.studyEpsilons, err = computeStudyEpsilons(response.GetStudy(), study.spec); err != nil {
+			return nil, err
+		}
 		event := struct {
 			Event string `json:"event"`
 			studyResult
@@ -115,6 +120,9 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 			study.Name, study.ChargedRoundCount, study.RoundCount, state)
 		if study.WaitsForHospitals {
 			line += " It waits for " + awaitedApprovalsText + "."
+		}
+		if study.ChargedRoundCount > 0 {
+			line = "Study epsilon: " + study.formatValues() + ".\n" + line
 		}
 		err = watcher.printEvent(event, line)
 	}
@@ -139,6 +147,12 @@ func (watcher *studyWatcher) printEndedAttempts(ctx context.Context, roundCount 
 			event := newAttemptEvent(outcome)
 			if err := watcher.printEvent(event, event.formatLine(roundCount)); err != nil {
 				return err
+			}
+			if event.Evaluation != nil && !watcher.app.isJSON && !watcher.hasPrintedNote {
+				watcher.hasPrintedNote = true
+				if err := watcher.printEvent(nil, event.Evaluation.formatNote()); err != nil {
+					return err
+				}
 			}
 			watcher.nextRound, watcher.nextAttempt = event.Round, event.Attempt+1
 		}

@@ -414,7 +414,7 @@ type EvaluationSpec struct {
 	// For a binary task: the even number of bins of each label's score histogram.
 	// Zero means 512.
 	ScoreBinCount uint32 `protobuf:"varint,4,opt,name=score_bin_count,json=scoreBinCount,proto3" json:"score_bin_count,omitempty"`
-	// Zero selects the value at which the evaluations are a fifth of the study's
+	// Zero selects the value at which the evaluations are a third of the study's
 	// cost, and each costs at least as much as a training round.
 	NoiseMultiplier float64 `protobuf:"fixed64,5,opt,name=noise_multiplier,json=noiseMultiplier,proto3" json:"noise_multiplier,omitempty"`
 	// For a binary task. Unspecified means the logit scale.

@@ -9,6 +9,7 @@
 //	decoder.go      from a sum to figures
 //	interval.go     the interval of a ratio of noised sums
 //	figures.go      the figures as a list
+//	prediction.go   the intervals that a study will have
 //	firstformat.go  the frozen evaluation of format_version 1
 package evaluation
 

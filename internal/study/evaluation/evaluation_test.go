@@ -176,11 +176,11 @@ func TestAnySumGivesOrderedIntervals(t *testing.T) {
 	})
 }
 
-func TestDefaultNoiseSpendsAFifthOfTheStudy(t *testing.T) {
+func TestDefaultNoiseSpendsAThirdOfTheStudy(t *testing.T) {
 	for _, testCase := range []struct {
 		roundCount, interval            uint64
 		samplingRate, expectedCostRatio float64
-	}{{41, 41, 1, 10}, {82, 41, 1, 10}, {41, 41, 0.01, 10}, {10, 2, 1, 1}, {10, 1, 1, 1}} {
+	}{{41, 41, 1, 20}, {82, 41, 1, 20}, {41, 41, 0.01, 20}, {10, 2, 1, 1}, {10, 1, 1, 1}} {
 		spec := &pomonav1.StudySpec{
 			RoundCount: testCase.roundCount, NoiseMultiplier: 2, SamplingRate: testCase.samplingRate,
 			FormatVersion: FormatVersion, Evaluation: &pomonav1.EvaluationSpec{Interval: testCase.interval},

@@ -28,7 +28,7 @@ const (
 	defaultMaxLoss       = 4
 	defaultScoreBinCount = 512
 	// defaultCostRatio is the cost of all evaluation rounds divided by that of all training rounds.
-	defaultCostRatio = 0.25
+	defaultCostRatio = 0.5
 )
 
 const (

@@ -102,7 +102,7 @@ func TestOnlyAnEvaluationNeedsTheNewFormat(t *testing.T) {
 	}
 	spec := requireSpec(t, minimalFile+"[evaluation.group_by]\nsex = [\"F\", \"M\"]\nage = [\"old\"]\n")
 	const expected = `{evaluation.interval 20} {evaluation.task binary} {evaluation.max_loss 4} {evaluation.score_bin_count 512} ` +
-		`{evaluation.score_scale logit} {evaluation.noise_multiplier 13.76} {evaluation.group_by { "age" = ["old"], "sex" = ["F", "M"] }}]`
+		`{evaluation.score_scale logit} {evaluation.noise_multiplier 9.733} {evaluation.group_by { "age" = ["old"], "sex" = ["F", "M"] }}]`
 	if settings := fmt.Sprint(ListSettings(spec.StudySpec)); !strings.HasSuffix(settings, expected) || spec.GetFormatVersion() != 2 {
 		t.Errorf("format_version %d, settings %s; expected 2, and the suffix %s", spec.GetFormatVersion(), settings, expected)
 	}

@@ -1,45 +1,90 @@
 // Package studyplan predicts what a study will cost and how much noise it will have. It reads no
 // clock, file or socket.
 //
-// Costs are upper bounds: they assume that every round is charged at the study's noise_multiplier,
+// Costs are upper bounds: they assume that every round is charged at its own noise_multiplier,
 // whereas a round with fewer dropouts than max_dropout is charged less.
 package studyplan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
+
+	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
-	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
-// Rounds is a sequence of equal releases of the sampled Gaussian mechanism.
-type Rounds struct {
-	Count           uint64
-	NoiseMultiplier float64
-	SamplingRate    float64
+// Rounds is a number of releases of each of several mechanisms.
+type Rounds []studyspec.Rounds
+
+// ListRounds returns all rounds of a study.
+func ListRounds(spec *studyspec.Spec) Rounds { return spec.SplitRounds(1, spec.GetRoundCount()) }
+
+// ListChargedRounds returns the rounds of a study that have been charged.
+func ListChargedRounds(spec *studyspec.Spec, study *pomonav1.Study) Rounds {
+	lastRound := study.GetCurrentRound() - 1
+	if study.GetReleasePending() {
+		lastRound++
+	}
+	rounds := spec.SplitRounds(1, lastRound)
+	if skippedCount := study.GetSkippedEvaluationCount(); skippedCount > 0 && len(rounds) > 0 {
+		evaluations := &rounds[len(rounds)-1]
+		evaluations.Count -= min(evaluations.Count, skippedCount)
+	}
+	return rounds
 }
 
-// GetRounds returns the rounds of a study.
-func GetRounds(spec *studyspec.Spec) Rounds {
-	return Rounds{spec.GetRoundCount(), spec.GetNoiseMultiplier(), spec.GetSamplingRate()}
+// SelectCostliest returns the roundCount rounds that cost the most at a Rényi order.
+func (rounds Rounds) SelectCostliest(roundCount uint64, order int) Rounds {
+	selected := slices.Clone(rounds)
+	slices.SortStableFunc(selected, func(a, b studyspec.Rounds) int {
+		// ComputeCost reports an invalid mechanism.
+		aUnits, _ := a.ComputeCostUnits(order)
+		bUnits, _ := b.ComputeCostUnits(order)
+		return cmp.Compare(bUnits, aUnits)
+	})
+	for index := range selected {
+		selected[index].Count = min(selected[index].Count, roundCount)
+		roundCount -= selected[index].Count
+	}
+	return selected
 }
 
-// ComputeEpsilon returns the epsilon at delta of these rounds alone, and the Rényi order that gives it.
+// ComputeCost returns what the rounds reserve at a Rényi order: in ledger units, which saturate, and as a Rényi value.
+func (rounds Rounds) ComputeCost(order int) (totalUnits uint64, totalCost float64, err error) {
+	for _, kind := range rounds {
+		roundUnits, err := kind.ComputeCostUnits(order)
+		if err != nil {
+			return 0, 0, err
+		}
+		totalUnits = accounting.AddUnits(totalUnits, accounting.MultiplyUnits(roundUnits, kind.Count))
+		totalCost += accounting.RoundUpToRDP(roundUnits) * float64(kind.Count)
+	}
+	return totalUnits, totalCost, nil
+}
+
+// ComputeEpsilon returns the study epsilon: that at delta of these rounds alone, with the Rényi order that gives it.
 // The order may be chosen freely here, because the rounds are fixed in advance.
 func (rounds Rounds) ComputeEpsilon(delta float64) (bestEpsilon float64, bestOrder int, err error) {
 	bestEpsilon = math.Inf(1)
 	// Epsilon is flat near its minimum, so steps of 3% lose less than 0.1%.
 	for step := accounting.MinOrder; step < accounting.MaxOrder+accounting.MaxOrder/32; step += max(1, step/32) {
 		order := min(step, accounting.MaxOrder)
-		cost, err := accounting.ComputeCost(rounds.NoiseMultiplier, rounds.SamplingRate, order)
-		if err != nil {
-			return 0, 0, err
+		var totalCost float64
+		for _, kind := range rounds {
+			cost, err := accounting.ComputeCost(kind.NoiseMultiplier, kind.SamplingRate, order)
+			if err != nil {
+				return 0, 0, err
+			}
+			totalCost += cost * float64(kind.Count)
 		}
-		epsilon, err := accounting.ComputeEpsilon(cost*float64(rounds.Count), delta, order)
+		epsilon, err := accounting.ComputeEpsilon(totalCost, delta, order)
 		if err != nil {
 			return 0, 0, err
 		}
@@ -50,27 +95,38 @@ func (rounds Rounds) ComputeEpsilon(delta float64) (bestEpsilon float64, bestOrd
 	return bestEpsilon, bestOrder, nil
 }
 
-// FindNoiseMultiplier returns the smallest noise multiplier, to four significant digits, at which
-// ComputeEpsilon is at most targetEpsilon. It ignores rounds.NoiseMultiplier.
-func (rounds Rounds) FindNoiseMultiplier(targetEpsilon, delta float64) (float64, error) {
+// FindNoiseMultiplier returns the smallest noise_multiplier, to four significant digits, at which the study epsilon is at most
+// targetEpsilon. settings has no defaults applied, so that an evaluation's default noise follows the result.
+func FindNoiseMultiplier(settings *pomonav1.StudySpec, targetEpsilon, delta float64) (float64, error) {
 	if _, err := accounting.ComputeDefaultOrder(targetEpsilon, delta); err != nil {
 		return 0, err
 	}
-	noiseMultiplier, found := searchNoiseMultiplier(func(candidate float64) bool {
-		rounds.NoiseMultiplier = candidate
+	noiseMultiplier := searchNoiseMultiplier(settings, func(rounds Rounds) bool {
 		epsilon, _, err := rounds.ComputeEpsilon(delta)
 		return err == nil && epsilon <= targetEpsilon
 	})
-	if !found {
+	if stated := settings.GetEvaluation().GetNoiseMultiplier(); stated != 0 && noiseMultiplier <= accounting.MinNoiseMultiplier {
+		return 0, fmt.Errorf("evaluation.noise_multiplier %v leaves no choice of noise_multiplier for epsilon %v: remove it",
+			stated, targetEpsilon)
+	} else if noiseMultiplier == 0 {
 		return 0, fmt.Errorf("no noise_multiplier keeps round_count %d at sampling_rate %v within epsilon %v",
-			rounds.Count, rounds.SamplingRate, targetEpsilon)
+			settings.GetRoundCount(), cmp.Or(settings.GetSamplingRate(), 1), targetEpsilon)
 	}
 	return noiseMultiplier, nil
 }
 
-// searchNoiseMultiplier bisects the values with four significant digits for the smallest one that
-// satisfies the monotonic predicate isSufficient.
-func searchNoiseMultiplier(isSufficient func(float64) bool) (noiseMultiplier float64, found bool) {
+// FindFittingNoiseMultiplier is FindNoiseMultiplier for a share of a policy's capacity. It returns 0 if no value fits.
+func FindFittingNoiseMultiplier(settings *pomonav1.StudySpec, policy *pomonav1.Policy, allowedShare float64) float64 {
+	limitUnits := accounting.ComputeShareUnits(policy.GetCapacityUnits(), allowedShare)
+	return searchNoiseMultiplier(settings, func(rounds Rounds) bool {
+		totalUnits, _, err := rounds.ComputeCost(int(policy.GetOrder()))
+		return err == nil && totalUnits <= limitUnits
+	})
+}
+
+// searchNoiseMultiplier bisects the values with four significant digits for the smallest one whose rounds satisfy the
+// monotonic predicate isSufficient. It returns 0 if there is none.
+func searchNoiseMultiplier(settings *pomonav1.StudySpec, isSufficient func(Rounds) bool) float64 {
 	const valuesPerDecade, minExponent, decadeCount = 9000, -6, 18
 	getValue := func(index int) float64 {
 		mantissa, exponent := float64(1000+index%valuesPerDecade), index/valuesPerDecade+minExponent-3
@@ -80,48 +136,72 @@ func searchNoiseMultiplier(isSufficient func(float64) bool) (noiseMultiplier flo
 		return mantissa * math.Pow10(exponent)
 	}
 	const count = valuesPerDecade*decadeCount + 1
-	index := sort.Search(count, func(index int) bool { return isSufficient(getValue(index)) })
-	return getValue(index), index < count
+	candidate := proto.CloneOf(settings)
+	index := sort.Search(count, func(index int) bool {
+		candidate.NoiseMultiplier = getValue(index)
+		return isSufficient(ListRounds(&studyspec.Spec{StudySpec: studyspec.ApplyDefaults(candidate)}))
+	})
+	if index == count {
+		return 0
+	}
+	return getValue(index)
+}
+
+// PolicyCost is a Rényi cost to a patient of one policy.
+type PolicyCost struct {
+	Cost float64
+	// EpsilonAtPolicyOrder is what the patient's statement would show if Cost were their only spend.
+	EpsilonAtPolicyOrder float64
+	// AllowanceShare is 0 for a policy without capacity.
+	AllowanceShare float64
+}
+
+// DescribeCost expresses a Rényi value at the policy's order in the policy's terms.
+func DescribeCost(cost float64, policy *pomonav1.Policy) (result PolicyCost, err error) {
+	result.Cost = cost
+	if policy.GetCapacityUnits() > 0 {
+		result.AllowanceShare = cost / accounting.RoundDownToRDP(policy.GetCapacityUnits())
+	}
+	result.EpsilonAtPolicyOrder, err = accounting.ComputeEpsilon(cost, policy.GetDelta(), int(policy.GetOrder()))
+	return result, err
 }
 
 // PolicyPlan is a study's cost to a patient of one policy who is in every round.
 type PolicyPlan struct {
-	// RoundCostUnits is what one round reserves.
-	RoundCostUnits uint64
+	// PolicyCost is that of all of the study's rounds, without a limit.
+	PolicyCost
+	// TrainingRoundUnits and EvaluationRoundUnits are what one round reserves. The second is 0 without an evaluation.
+	TrainingRoundUnits, EvaluationRoundUnits uint64
 	// AllowedShare is the lower of the study's max_allowance_share and the policy's ceiling.
 	AllowedShare float64
-	// AllowedRoundCount is the number of the study's rounds that fit in AllowedShare.
+	// AllowedRoundCount is the number of the study's first rounds that fit in AllowedShare.
 	AllowedRoundCount uint64
-	// Epsilon and AllowanceShare are what all of the study's rounds would cost, without that limit.
-	// AllowanceShare is 0 for a policy without capacity.
-	Epsilon, AllowanceShare float64
-	// MinNoiseMultiplier is the smallest at which all rounds fit, or 0 if there is none.
-	MinNoiseMultiplier float64
+
+	firstRoundUnits, totalUnits, limitUnits uint64
 }
 
-// PlanPolicy returns the cost of rounds under policy, of whose capacity they may spend allowedShare.
-func PlanPolicy(rounds Rounds, policy *pomonav1.Policy, allowedShare float64) (plan PolicyPlan, err error) {
+// PlanPolicy returns the cost of a study under policy, of whose capacity it may spend allowedShare.
+func PlanPolicy(spec *studyspec.Spec, policy *pomonav1.Policy, allowedShare float64) (PolicyPlan, error) {
 	order := int(policy.GetOrder())
-	plan.AllowedShare = allowedShare
-	if plan.RoundCostUnits, err = accounting.ComputeCostUnits(rounds.NoiseMultiplier, rounds.SamplingRate, order); err != nil {
+	totalUnits, totalCost, err := ListRounds(spec).ComputeCost(order)
+	if err != nil {
 		return PolicyPlan{}, err
 	}
-	totalCost := accounting.RoundUpToRDP(plan.RoundCostUnits) * float64(rounds.Count)
-	if plan.Epsilon, err = accounting.ComputeEpsilon(totalCost, policy.GetDelta(), order); err != nil {
-		return PolicyPlan{}, err
+	plan := PolicyPlan{
+		AllowedShare: allowedShare, totalUnits: totalUnits, limitUnits: accounting.ComputeShareUnits(policy.GetCapacityUnits(), allowedShare),
 	}
-	limitUnits := accounting.ComputeShareUnits(policy.GetCapacityUnits(), allowedShare)
-	plan.AllowedRoundCount = min(rounds.Count, limitUnits/plan.RoundCostUnits)
-	if policy.GetCapacityUnits() > 0 {
-		plan.AllowanceShare = totalCost / accounting.RoundDownToRDP(policy.GetCapacityUnits())
+	// The order is valid, and so is each mechanism of a specification.
+	plan.TrainingRoundUnits, _ = spec.GetTrainingMechanism().ComputeCostUnits(order)
+	if evaluation.CountRounds(spec.StudySpec, spec.GetRoundCount()) > 0 {
+		plan.EvaluationRoundUnits, _ = spec.GetEvaluationMechanism().ComputeCostUnits(order)
 	}
-	if noiseMultiplier, found := searchNoiseMultiplier(func(candidate float64) bool {
-		costUnits, err := accounting.ComputeCostUnits(candidate, rounds.SamplingRate, order)
-		return err == nil && limitUnits/costUnits >= rounds.Count
-	}); found {
-		plan.MinNoiseMultiplier = noiseMultiplier
-	}
-	return plan, nil
+	plan.firstRoundUnits, _ = spec.GetMechanism(1).ComputeCostUnits(order)
+	plan.AllowedRoundCount = uint64(sort.Search(int(spec.GetRoundCount()), func(earlierCount int) bool {
+		units, _, _ := Rounds(spec.SplitRounds(1, uint64(earlierCount)+1)).ComputeCost(order)
+		return units > plan.limitUnits
+	}))
+	plan.PolicyCost, err = DescribeCost(totalCost, policy)
+	return plan, err
 }
 
 // Forecast counts the patients whom a study would deny, if no other study spent their allowance.
@@ -133,52 +213,13 @@ type Forecast struct {
 }
 
 // AddPatient counts a patient who has remainingUnits left under plan's policy.
-func (forecast *Forecast) AddPatient(plan PolicyPlan, roundCount, remainingUnits uint64) {
-	admittedRoundCount := min(plan.AllowedRoundCount, remainingUnits/plan.RoundCostUnits)
+func (forecast *Forecast) AddPatient(plan PolicyPlan, remainingUnits uint64) {
+	availableUnits := min(plan.limitUnits, remainingUnits)
 	forecast.PatientCount++
-	if admittedRoundCount == 0 {
+	if availableUnits < plan.firstRoundUnits {
 		forecast.DeniedFirstRoundCount++
 	}
-	if admittedRoundCount < roundCount {
+	if availableUnits < plan.totalUnits {
 		forecast.DeniedLastRoundCount++
 	}
-}
-
-// Noise describes the noise in one round's gradient sum, when no client drops out.
-type Noise struct {
-	// Deviation is the standard deviation of each coordinate, in clip norms.
-	Deviation float64 `json:"deviation_in_clip_norms"`
-	// MaxDeviation is the largest Deviation of any roster that the study accepts.
-	MaxDeviation float64 `json:"max_deviation_in_clip_norms"`
-	// Norm is the root mean square of the whole noise vector's L2 norm, in clip norms.
-	Norm float64 `json:"norm_in_clip_norms"`
-	// MeanNorm is Norm divided by the expected number of sampled patients. Their mean gradient has
-	// a norm of at most 1 in the same unit.
-	MeanNorm float64 `json:"mean_norm_in_clip_norms"`
-}
-
-// EstimateNoise returns the noise of a round with cohortSize admitted patients, and the study's
-// clients spread evenly over hospitalCount hospitals.
-func EstimateNoise(spec *studyspec.Spec, hospitalCount, cohortSize int) (Noise, error) {
-	clientCount := int(spec.GetClientCount())
-	parameters, err := quantization.DeriveParameters(spec.GetTrainingMechanism().Settings, clientCount, (clientCount+hospitalCount-1)/hospitalCount)
-	if err != nil {
-		return Noise{}, err
-	}
-	noise := Noise{Deviation: computeDeviation(parameters)}
-	noise.Norm = noise.Deviation * math.Sqrt(float64(spec.ParameterCount))
-	noise.MeanNorm = noise.Norm / (spec.GetSamplingRate() * float64(cohortSize))
-	// The noise grows with the clients of the largest hospital, so a smaller roster has less than some full one.
-	for largestCount := 1; largestCount <= clientCount-2; largestCount++ {
-		if parameters, err := quantization.DeriveParameters(spec.GetTrainingMechanism().Settings, clientCount, largestCount); err == nil {
-			noise.MaxDeviation = max(noise.MaxDeviation, computeDeviation(parameters))
-		}
-	}
-	return noise, nil
-}
-
-func computeDeviation(parameters quantization.Parameters) float64 {
-	// Scale encodes the norm of a clipped gradient together with its count coordinate of 1/8.
-	clipNormsPerUnit := math.Sqrt(65) / 8 / float64(parameters.Scale)
-	return float64(parameters.Sigma) * math.Sqrt(float64(parameters.ClientCount)) * clipNormsPerUnit
 }

@@ -7,6 +7,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
 // maxCohortScanCount bounds the cohorts that one scan counts. Each costs a shard one pass over that cohort.
@@ -82,7 +83,23 @@ func (history *history) getRoundInterval() time.Duration {
 	return time.Duration(intervalsMs[(len(intervalsMs)-1)/2]) * time.Millisecond
 }
 
-// computeForecast supposes that every running study repeats its latest round.
+// computeMeanCostFactor returns the mean cost of the study's rounds divided by that of its latest one. They differ if
+// it evaluates with a noise multiplier of its own.
+func (history *history) computeMeanCostFactor(policy *pomonav1.Policy) float64 {
+	order, roundCount := int(policy.GetOrder()), history.spec.GetRoundCount()
+	latestUnits, err := history.spec.GetMechanism(history.latestRelease.GetAttempt().GetRound()).ComputeCostUnits(order)
+	if err != nil || !evaluation.HasOwnSum(history.spec.StudySpec) {
+		return 1
+	}
+	var meanUnits float64
+	for _, rounds := range history.spec.SplitRounds(1, roundCount) {
+		roundUnits, _ := rounds.ComputeCostUnits(order)
+		meanUnits += float64(roundUnits) * float64(rounds.Count) / float64(roundCount)
+	}
+	return meanUnits / float64(latestUnits)
+}
+
+// computeForecast supposes that every running study repeats its latest round, at the mean cost of its rounds.
 func computeForecast(
 	histories []*history, policy *pomonav1.Policy, total *policyAllowance, thresholdUnits uint64,
 ) []forecastRow {
@@ -98,7 +115,7 @@ func computeForecast(
 		if !history.isCharging(policy) || int(policy.GetId()) >= len(costUnits) || interval <= 0 {
 			continue
 		}
-		rate := float64(costUnits[policy.GetId()]) / interval.Seconds()
+		rate := float64(costUnits[policy.GetId()]) * history.computeMeanCostFactor(policy) / interval.Seconds()
 		chargedCount := float64(history.latestRelease.GetChargedCount()) * history.cohort.getShare(policy.GetId())
 		maxRate += rate
 		averageRate += rate * min(1, chargedCount/eligibleCount)

@@ -51,7 +51,8 @@ func (app *application) newAgentCheckCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "check",
 		Short: "Test the manifest, certificate, connections and approvals, and say what to fix",
-		Long:  "Test the manifest, certificate, connections and approvals. The exit code is 1 if a check fails, and 0 with warnings.",
+		Long:  "Test the manifest, certificate, connections and approvals, and that a program trains each running study. " +
+			"The exit code is 1 if a check fails, and 0 with warnings.",
 		Args:  requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			findings := daemon.CheckSetup(command.Context(), app.configPath)

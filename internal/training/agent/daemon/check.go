@@ -80,11 +80,12 @@ func CheckSetup(ctx context.Context, path string) []Finding {
 		return findings
 	}
 	manifest := loaded.Identity.GetManifest()
+	daemonFinding, status := checkDaemon(ctx, loaded.Agent.SocketPath, loaded.Identity.GetPrincipal())
 	findings = append(
 		findings, newFinding("manifest", fmt.Sprintf("sequence %d, %d hospitals, digest %s",
 			manifest.Sequence, len(manifest.Hospitals), manifest.GetDigest()), nil), checkCertificate(loaded),
 		newFinding("private key", "only this user can read it", config.CheckPrivatePath(loaded.PrivateKeyPath)),
-		checkDataDirectory(loaded.Agent.DataDirectory), checkDaemon(ctx, loaded.Agent.SocketPath, loaded.Identity.GetPrincipal()),
+		checkDataDirectory(loaded.Agent.DataDirectory), daemonFinding,
 	)
 
 	dialer := loaded.NewDialer()
@@ -117,7 +118,7 @@ func CheckSetup(ctx context.Context, path string) []Finding {
 	findings = append(findings, checkInParallel(ctx, loaded.RelayAddresses,
 		func(ctx context.Context, address string) Finding { return checkRelay(ctx, dialer, address) })...)
 	findings = append(findings, checkCluster(ctx, ledger)...)
-	return append(findings, checkStudies(ctx, dialer, ledger, records)...)
+	return append(findings, checkStudies(ctx, dialer, ledger, records, status)...)
 }
 
 func checkInParallel[Item, Result any](
@@ -166,9 +167,9 @@ func checkDataDirectory(directory string) Finding {
 }
 
 // checkDaemon waits up to checkTimeout for a daemon that is starting.
-func checkDaemon(ctx context.Context, path string, expected identity.Principal) Finding {
+func checkDaemon(ctx context.Context, path string, expected identity.Principal) (_ Finding, status daemonStatus) {
 	if err := checkSocketPath(path); err != nil {
-		return newFinding("daemon", "", err)
+		return newFinding("daemon", "", err), status
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
@@ -177,26 +178,24 @@ func checkDaemon(ctx context.Context, path string, expected identity.Principal) 
 		return new(net.Dialer).DialContext(ctx, "unix", path)
 	})
 	if err != nil {
-		return Finding{"daemon", SeverityFailed, "not listening on " + path, "start it with 'pomona agent'"}
+		return Finding{"daemon", SeverityFailed, "not listening on " + path, "start it with 'pomona agent'"}, status
 	}
 	defer conn.Close()
-	// The kernel accepts connections for a suspended process. A running one refuses an empty request.
+	// The kernel accepts connections for a suspended process. A running one answers an empty request.
 	err = errors.Join(conn.SetDeadline(time.Now().Add(checkTimeout)), writeFrame(conn, nil, nil))
-	var header struct{ Principal string }
 	if err == nil {
 		err = binary.Read(conn, binary.LittleEndian, new([2]uint32))
 	}
 	if err == nil {
-		err = json.NewDecoder(conn).Decode(&header)
+		err = json.NewDecoder(conn).Decode(&status)
 	}
 	if err != nil {
-		return Finding{"daemon", SeverityFailed, "does not answer: " + err.Error(), "restart 'pomona agent'"}
+		return Finding{"daemon", SeverityFailed, "does not answer: " + err.Error(), "restart 'pomona agent'"}, status
 	}
-	// A daemon of an earlier release reports no principal.
-	if header.Principal != "" && header.Principal != expected.String() {
-		return Finding{"daemon", SeverityFailed, fmt.Sprintf("runs as %s, expected %s", header.Principal, expected), "restart 'pomona agent'"}
+	if status.Principal != "" && status.Principal != expected.String() {
+		return Finding{"daemon", SeverityFailed, fmt.Sprintf("runs as %s, expected %s", status.Principal, expected), "restart 'pomona agent'"}, status
 	}
-	return newFinding("daemon", "listening on "+path, nil)
+	return newFinding("daemon", "listening on "+path, nil), status
 }
 
 func checkRelay(ctx context.Context, dialer *transport.Dialer, address string) Finding {

@@ -35,11 +35,16 @@ func TestCheckSetup(t *testing.T) {
 	waitForFindings("warning approvals: .*")
 
 	hash := cluster.createStudy(t, &pomonav1.StudySpec{Name: "first", RoundCount: 5}, time.Second, testTimeout)
+	waitForFindings("failed study first: .*no program trains it")
+	session := agent.startSession(t, "first", "")
 	waitForFindings("")
+	testutil.RequireNoError(t, session.Close())
+	waitForFindings("failed study first: .*no program trains it")
 	testutil.Must(agent.approvals.ApproveStudy("first", hash, 1))
 	testutil.RequireNoError(t, agent.approvals.UseRound("first", hash, 2))
 	waitForFindings("failed study first: 1 of 1 approved rounds used.*")
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "second", RoundCount: 5}, time.Second, testTimeout)
+	agent.startSession(t, "second", "")
 	waitForFindings("warning study first: 1 of 1 approved rounds used.*")
 
 	testutil.Must(agent.approvals.RevokeStudy("first"))
@@ -60,11 +65,11 @@ func TestCheckDaemon(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "d", "s")
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if finding := checkDaemon(ctx, path, identity.Principal{}); finding.Severity != SeverityFailed {
+	if finding, _ := checkDaemon(ctx, path, identity.Principal{}); finding.Severity != SeverityFailed {
 		t.Errorf("without a socket: finding is %+v, expected a failure", finding)
 	}
 	defer testutil.Must(net.Listen("unix", path)).Close()
-	if finding := checkDaemon(t.Context(), path, identity.Principal{}); !strings.HasPrefix(finding.Detail, "does not answer") {
+	if finding, _ := checkDaemon(t.Context(), path, identity.Principal{}); !strings.HasPrefix(finding.Detail, "does not answer") {
 		t.Errorf("with a listener that never accepts: finding is %+v, expected \"does not answer\"", finding)
 	}
 }
@@ -74,7 +79,7 @@ func TestCheckFailsForADaemonWithAnEarlierName(t *testing.T) {
 	loaded := startTestCluster(t).agents[0].config
 	renamed := loaded.Identity.GetPrincipal()
 	renamed.Name += "-2"
-	finding := checkDaemon(t.Context(), loaded.Agent.SocketPath, renamed)
+	finding, _ := checkDaemon(t.Context(), loaded.Agent.SocketPath, renamed)
 	if finding.Severity != SeverityFailed || !strings.HasPrefix(finding.Detail, "runs as") {
 		t.Errorf("finding is %+v, expected a failure that names the daemon's principal", finding)
 	}

@@ -25,10 +25,15 @@ type studyFinding struct {
 // checkStudies returns one finding for each record. A study that is paused or at its round limit is a
 // warning while the agent can join another, and otherwise a failure.
 func checkStudies(
-	ctx context.Context, dialer *transport.Dialer, ledger *ledgerclient.Client, records []approval.Record,
+	ctx context.Context, dialer *transport.Dialer, ledger *ledgerclient.Client, records []approval.Record, status daemonStatus,
 ) (findings []Finding) {
 	results := checkInParallel(ctx, records, func(ctx context.Context, record approval.Record) studyFinding {
 		finding, isJoinable := checkStudy(ctx, dialer, ledger, record)
+		// Without an answer from a daemon of this release, the trainers are unknown.
+		if isJoinable && status.TrainedStudies != nil && !slices.Contains(status.TrainedStudies, record.Study) {
+			finding.Severity, finding.Detail = SeverityFailed, finding.Detail+"; the study is running, but no program trains it"
+			finding.Remedy = "start the study's training program with this agent's socket, or revoke the study"
+		}
 		return studyFinding{finding, isJoinable}
 	})
 	isAnyJoinable := slices.ContainsFunc(results, func(result studyFinding) bool { return result.isJoinable })

@@ -167,6 +167,26 @@ func (daemon *daemon) serveSessions(ctx context.Context, listener net.Listener) 
 	return nil
 }
 
+// daemonStatus is the answer to a request without an operation, which 'pomona agent check' sends.
+type daemonStatus struct {
+	// Principal is empty before version 3.
+	Principal string `json:"principal"`
+	// TrainedStudies has each study for which a connected program has sent "start". It is nil before version 4.
+	TrainedStudies []string `json:"trained_studies"`
+}
+
+func (daemon *daemon) getStatus() daemonStatus {
+	daemon.mutex.Lock()
+	defer daemon.mutex.Unlock()
+	status := daemonStatus{Principal: daemon.principal.String(), TrainedStudies: []string{}}
+	for name, runner := range daemon.runnersByStudy {
+		if runner.sessionCtx.Err() == nil {
+			status.TrainedStudies = append(status.TrainedStudies, name)
+		}
+	}
+	return status
+}
+
 // startRunner runs at most one runner for each study. The runner of a closed session may still be
 // finishing an attempt, and is waited for.
 func (daemon *daemon) startRunner(daemonCtx context.Context, next *runner) error {

@@ -56,7 +56,8 @@ func (agent *testAgent) start(t *testing.T) {
 		testutil.RequireNoError(t, <-result)
 	})
 	testutil.WaitUntil(t, "the agent listens", func() bool {
-		return checkDaemon(t.Context(), agent.config.Agent.SocketPath, agent.config.Identity.GetPrincipal()).Severity == SeverityOK
+		finding, _ := checkDaemon(t.Context(), agent.config.Agent.SocketPath, agent.config.Identity.GetPrincipal())
+		return finding.Severity == SeverityOK
 	})
 }
 

@@ -84,10 +84,6 @@ func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
 		if err != nil {
 			reply = newErrorResponse(err)
 		}
-		if header, isMap := reply.header.(map[string]string); isMap && read.err == nil && read.request.Operation == "" {
-			// checkDaemon reads it from the answer to an empty request.
-			header["principal"] = daemon.principal.String()
-		}
 		// At shutdown the program gets a closed connection, after which it reconnects, and not an error.
 		if ctx.Err() != nil || writeFrame(conn, reply.header, reply.payload) != nil || read.err != nil {
 			return
@@ -113,6 +109,8 @@ func (session *session) handleRequest(request *request) (response, error) {
 	switch operation := request.Operation; {
 	case request.fieldErr != nil:
 		return response{}, request.fieldErr
+	case operation == "":
+		return response{header: session.daemon.getStatus()}, nil
 	case operation == "open" && session.study == nil:
 		return session.openStudy(request)
 	case operation == "resolve" && isIdle:

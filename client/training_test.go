@@ -67,6 +67,8 @@ func TestTrainingResults(t *testing.T) {
 	t.Run("empty sum", func(t *testing.T) { cluster.testNoisyRound(t, "empty", "are missing from it") })
 	t.Run("small cohort", func(t *testing.T) { cluster.testNoisyRound(t, "small", "far fewer patients") })
 	t.Run("evaluator", cluster.testEvaluator)
+	t.Run("evaluation sum", cluster.testEvaluationSum)
+	t.Run("costly evaluation", cluster.testCostlyEvaluation)
 	t.Run("no evaluator", cluster.testNoEvaluator)
 }
 
@@ -126,7 +128,7 @@ func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason str
 	}
 }
 
-// testEvaluator also checks that a researcher's metrics are the same for rosters of different sizes.
+// testEvaluator evaluates in format_version 1. It also checks that a researcher's metrics are the same for rosters of different sizes.
 func (cluster testCluster) testEvaluator(t *testing.T) {
 	// One admitted patient of each client panics, which must not affect the others.
 	evaluate := func(ctx context.Context, _ *client.Model, update *client.Update) error {

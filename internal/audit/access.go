@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -100,4 +101,8 @@ type AccessLine struct {
 	EndActor                string          `json:"end_actor,omitempty"`
 	EndTime                 string          `json:"end_time,omitempty"`
 	IsSampled               bool            `json:"sampled,omitempty"`
+	// These describe a correction of prior spend, with Rényi values.
+	EntryID       string      `json:"entry_id,omitempty"`
+	PreviousValue json.Number `json:"previous_value,omitempty"`
+	Value         json.Number `json:"value,omitempty"`
 }

@@ -23,9 +23,9 @@ func (app *application) newAuditAccessCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "access [TOKEN]",
 		Short: "Print who enrolled, withdrew, read or charged patients, for auditors",
-		Long: `Print each enrollment, withdrawal of consent, merge, statement read and direct transaction with its actor
-and time, oldest first. TOKEN selects one patient's records. With --json, each record is one line, and
-lists its patients by index. Only an auditor may run this command.`,
+		Long: `Print each enrollment, withdrawal of consent, merge, correction of prior spend, statement read and
+direct transaction with its actor and time, oldest first. TOKEN selects one patient's records. With --json,
+each record is one line, and lists its patients by index. Only an auditor may run this command.`,
 		Example: `  pomona audit access "$TOKEN"
   pomona audit access -   # reads the token from standard input, so that no process list shows it
   pomona audit access --json > access.jsonl`,
@@ -75,6 +75,10 @@ func newAccessLine(record *pomonav1.AccessRecord) (audit.AccessLine, error) {
 	if outcome := record.GetTransaction(); outcome != nil {
 		result.Key, result.State = outcome.GetTransaction().GetKey(), formatOutcomeState(outcome.GetState())
 	}
+	if correction := record.GetCorrection(); correction != nil {
+		result.EntryID = correction.EntryId
+		result.PreviousValue, result.Value = renyiValue(correction.PreviousUnits).formatExactly(), renyiValue(correction.Units).formatExactly()
+	}
 	if record.GetEndActor() != "" {
 		result.EndActor, result.EndTime = record.GetEndActor(), formatTime(record.GetEndTimeUnixMs())
 	}
@@ -90,6 +94,9 @@ func formatAccessLine(result audit.AccessLine) string {
 	}
 	if result.Key != "" {
 		line += fmt.Sprintf(", key %q, %s", result.Key, result.State)
+	}
+	if result.EntryID != "" {
+		line += fmt.Sprintf(", entry %s from %s to %s", result.EntryID, result.PreviousValue, result.Value)
 	}
 	if result.EndActor != "" {
 		line += fmt.Sprintf(" by %s at %s", result.EndActor, result.EndTime)

@@ -170,8 +170,8 @@ func (result budgetResult) printText(writer io.Writer) {
 			result.ExcessPriorSpend.formatAsSpend())
 	}
 	if result.IsPriorSpendUnbounded {
-		fmt.Fprintf(writer, "A hospital stated prior spend at a lower Rényi order. "+
-			"Nothing remains until it states at least that spend under policy %s.\n", result.Policy)
+		fmt.Fprintf(writer, "A hospital stated prior spend at a lower Rényi order, or at an unknown one. "+
+			"Nothing remains until it states at least that spend under policy %s, or the operator corrects it.\n", result.Policy)
 	}
 	if result.IsProvisional && (result.Merge == nil || !result.Merge.IsPending) {
 		fmt.Fprintln(writer, "This read is provisional: part of the reserved amount may already be committed or released.")

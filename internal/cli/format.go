@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
@@ -13,9 +14,11 @@ import (
 type renyiValue uint64
 
 // MarshalJSON implements [encoding/json.Marshaler].
-func (units renyiValue) MarshalJSON() ([]byte, error) {
+func (units renyiValue) MarshalJSON() ([]byte, error) { return []byte(units.formatExactly()), nil }
+
+func (units renyiValue) formatExactly() json.Number {
 	text := fmt.Sprintf("%d.%015d", units/accounting.UnitsPerRDP, units%accounting.UnitsPerRDP)
-	return []byte(strings.TrimSuffix(strings.TrimRight(text, "0"), ".")), nil
+	return json.Number(strings.TrimSuffix(strings.TrimRight(text, "0"), "."))
 }
 
 // formatAsSpend rounds up, and formatAsAllowance down, so that text never overstates what is left.

@@ -31,6 +31,7 @@ func (app *application) newPatientsCommand() *cobra.Command {
 		app.newPatientsImportCommand(),
 		app.newPatientsWithdrawCommand(),
 		app.newPatientsMergeCommand(),
+		app.newPatientsPriorSpendCommand(),
 		app.newPatientsReconcileCommand(),
 	)
 }

@@ -125,13 +125,13 @@ func TestMergeConvertsSpendOnlyToLowerOrder(t *testing.T) {
 	checkEqual(t, "remaining_units", f.mergeTokens(tokens[2], f.tokens[2]).RemainingUnits, allowedUnits-7)
 	checkEqual(t, "remaining_units", f.mergeTokens(f.tokens[3], tokens[3]).RemainingUnits, 100-7)
 
-	// Spend that is declared at the lower order after the merge has no bound until it is restated, for either token.
+	// Spend that is declared at the lower order after the merge has no bound until it is restated for that token.
 	f.enrollWithPriorSpend("standard", f.tokens[2], 8)
 	if budget := f.mergeTokens(tokens[2], f.tokens[2]); !budget.PriorSpendUnbounded || budget.RemainingUnits > 0 {
 		t.Errorf("budget is %v, expected an unbounded prior spend and no allowance", budget)
 	}
 	f.enrollWithPriorSpend("higher", f.tokens[2], 16)
-	checkEqual(t, "remaining_units", f.getBudget(2).RemainingUnits, allowedUnits-16)
+	checkEqual(t, "remaining_units", f.getBudget(2).RemainingUnits, allowedUnits-7-16)
 }
 
 func TestWithdrawalPrecedesEnrollment(t *testing.T) {

@@ -24,12 +24,13 @@ const (
 type AccessKind int32
 
 const (
-	AccessKind_ACCESS_KIND_UNSPECIFIED        AccessKind = 0
-	AccessKind_ACCESS_KIND_ENROLLMENT         AccessKind = 1
-	AccessKind_ACCESS_KIND_WITHDRAWAL         AccessKind = 2
-	AccessKind_ACCESS_KIND_STATEMENT_READ     AccessKind = 3
-	AccessKind_ACCESS_KIND_DIRECT_TRANSACTION AccessKind = 4
-	AccessKind_ACCESS_KIND_MERGE              AccessKind = 5
+	AccessKind_ACCESS_KIND_UNSPECIFIED            AccessKind = 0
+	AccessKind_ACCESS_KIND_ENROLLMENT             AccessKind = 1
+	AccessKind_ACCESS_KIND_WITHDRAWAL             AccessKind = 2
+	AccessKind_ACCESS_KIND_STATEMENT_READ         AccessKind = 3
+	AccessKind_ACCESS_KIND_DIRECT_TRANSACTION     AccessKind = 4
+	AccessKind_ACCESS_KIND_MERGE                  AccessKind = 5
+	AccessKind_ACCESS_KIND_PRIOR_SPEND_CORRECTION AccessKind = 6
 )
 
 // Enum value maps for AccessKind.
@@ -41,14 +42,16 @@ var (
 		3: "ACCESS_KIND_STATEMENT_READ",
 		4: "ACCESS_KIND_DIRECT_TRANSACTION",
 		5: "ACCESS_KIND_MERGE",
+		6: "ACCESS_KIND_PRIOR_SPEND_CORRECTION",
 	}
 	AccessKind_value = map[string]int32{
-		"ACCESS_KIND_UNSPECIFIED":        0,
-		"ACCESS_KIND_ENROLLMENT":         1,
-		"ACCESS_KIND_WITHDRAWAL":         2,
-		"ACCESS_KIND_STATEMENT_READ":     3,
-		"ACCESS_KIND_DIRECT_TRANSACTION": 4,
-		"ACCESS_KIND_MERGE":              5,
+		"ACCESS_KIND_UNSPECIFIED":            0,
+		"ACCESS_KIND_ENROLLMENT":             1,
+		"ACCESS_KIND_WITHDRAWAL":             2,
+		"ACCESS_KIND_STATEMENT_READ":         3,
+		"ACCESS_KIND_DIRECT_TRANSACTION":     4,
+		"ACCESS_KIND_MERGE":                  5,
+		"ACCESS_KIND_PRIOR_SPEND_CORRECTION": 6,
 	}
 )
 
@@ -101,7 +104,8 @@ type AccessRecord struct {
 	EndActor      string `protobuf:"bytes,8,opt,name=end_actor,json=endActor,proto3" json:"end_actor,omitempty"`
 	EndTimeUnixMs int64  `protobuf:"varint,9,opt,name=end_time_unix_ms,json=endTimeUnixMs,proto3" json:"end_time_unix_ms,omitempty"`
 	// The reservation or the commit stated a sampling rate below 1.
-	Sampled       bool `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	Sampled       bool                  `protobuf:"varint,50,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	Correction    *PriorSpendCorrection `protobuf:"bytes,51,opt,name=correction,proto3" json:"correction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,10 +210,79 @@ func (x *AccessRecord) GetSampled() bool {
 	return false
 }
 
+func (x *AccessRecord) GetCorrection() *PriorSpendCorrection {
+	if x != nil {
+		return x.Correction
+	}
+	return nil
+}
+
+// PriorSpendCorrection is the operator's change of one entry of prior spend.
+type PriorSpendCorrection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// See PriorSpendEntry.id.
+	EntryId       string `protobuf:"bytes,1,opt,name=entry_id,json=entryId,proto3" json:"entry_id,omitempty"`
+	PreviousUnits uint64 `protobuf:"varint,2,opt,name=previous_units,json=previousUnits,proto3" json:"previous_units,omitempty"`
+	Units         uint64 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PriorSpendCorrection) Reset() {
+	*x = PriorSpendCorrection{}
+	mi := &file_pomona_v1_access_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PriorSpendCorrection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PriorSpendCorrection) ProtoMessage() {}
+
+func (x *PriorSpendCorrection) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_access_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PriorSpendCorrection.ProtoReflect.Descriptor instead.
+func (*PriorSpendCorrection) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_access_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PriorSpendCorrection) GetEntryId() string {
+	if x != nil {
+		return x.EntryId
+	}
+	return ""
+}
+
+func (x *PriorSpendCorrection) GetPreviousUnits() uint64 {
+	if x != nil {
+		return x.PreviousUnits
+	}
+	return 0
+}
+
+func (x *PriorSpendCorrection) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
 type ListAccessRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A budget shard has the records of enrollments, withdrawals and statement
-	// reads. A decision group has those of direct transactions.
+	// A budget shard has the records of enrollments, withdrawals, merges,
+	// corrections and statement reads. A decision group has those of direct transactions.
 	GroupKind  GroupKind `protobuf:"varint,1,opt,name=group_kind,json=groupKind,proto3,enum=pomona.v1.GroupKind" json:"group_kind,omitempty"`
 	GroupIndex uint32    `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
 	// Empty for the first page, and then the previous next_cursor.
@@ -222,7 +295,7 @@ type ListAccessRecordsRequest struct {
 
 func (x *ListAccessRecordsRequest) Reset() {
 	*x = ListAccessRecordsRequest{}
-	mi := &file_pomona_v1_access_proto_msgTypes[1]
+	mi := &file_pomona_v1_access_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +307,7 @@ func (x *ListAccessRecordsRequest) String() string {
 func (*ListAccessRecordsRequest) ProtoMessage() {}
 
 func (x *ListAccessRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_access_proto_msgTypes[1]
+	mi := &file_pomona_v1_access_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +320,7 @@ func (x *ListAccessRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccessRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccessRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_access_proto_rawDescGZIP(), []int{1}
+	return file_pomona_v1_access_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListAccessRecordsRequest) GetGroupKind() GroupKind {
@@ -293,7 +366,7 @@ type ListAccessRecordsResponse struct {
 
 func (x *ListAccessRecordsResponse) Reset() {
 	*x = ListAccessRecordsResponse{}
-	mi := &file_pomona_v1_access_proto_msgTypes[2]
+	mi := &file_pomona_v1_access_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +378,7 @@ func (x *ListAccessRecordsResponse) String() string {
 func (*ListAccessRecordsResponse) ProtoMessage() {}
 
 func (x *ListAccessRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_access_proto_msgTypes[2]
+	mi := &file_pomona_v1_access_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +391,7 @@ func (x *ListAccessRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccessRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccessRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_access_proto_rawDescGZIP(), []int{2}
+	return file_pomona_v1_access_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListAccessRecordsResponse) GetRecords() []*AccessRecord {
@@ -346,7 +419,7 @@ var File_pomona_v1_access_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/access.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\x1a\x16pomona/v1/status.proto\"\xf8\x02\n" +
+	"\x16pomona/v1/access.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\x1a\x16pomona/v1/status.proto\"\xb9\x03\n" +
 	"\fAccessRecord\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.pomona.v1.AccessKindR\x04kind\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12 \n" +
@@ -359,7 +432,14 @@ const file_pomona_v1_access_proto_rawDesc = "" +
 	"\x15uncharged_patient_set\x18\a \x01(\fR\x13unchargedPatientSet\x12\x1b\n" +
 	"\tend_actor\x18\b \x01(\tR\bendActor\x12'\n" +
 	"\x10end_time_unix_ms\x18\t \x01(\x03R\rendTimeUnixMs\x12\x18\n" +
-	"\asampled\x182 \x01(\bR\asampled\"\xad\x01\n" +
+	"\asampled\x182 \x01(\bR\asampled\x12?\n" +
+	"\n" +
+	"correction\x183 \x01(\v2\x1f.pomona.v1.PriorSpendCorrectionR\n" +
+	"correction\"n\n" +
+	"\x14PriorSpendCorrection\x12\x19\n" +
+	"\bentry_id\x18\x01 \x01(\tR\aentryId\x12%\n" +
+	"\x0eprevious_units\x18\x02 \x01(\x04R\rpreviousUnits\x12\x14\n" +
+	"\x05units\x18\x03 \x01(\x04R\x05units\"\xad\x01\n" +
 	"\x18ListAccessRecordsRequest\x123\n" +
 	"\n" +
 	"group_kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\tgroupKind\x12\x1f\n" +
@@ -372,7 +452,7 @@ const file_pomona_v1_access_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor\x12\x1d\n" +
 	"\n" +
-	"end_cursor\x18\x03 \x01(\fR\tendCursor*\xbc\x01\n" +
+	"end_cursor\x18\x03 \x01(\fR\tendCursor*\xe4\x01\n" +
 	"\n" +
 	"AccessKind\x12\x1b\n" +
 	"\x17ACCESS_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
@@ -380,7 +460,8 @@ const file_pomona_v1_access_proto_rawDesc = "" +
 	"\x16ACCESS_KIND_WITHDRAWAL\x10\x02\x12\x1e\n" +
 	"\x1aACCESS_KIND_STATEMENT_READ\x10\x03\x12\"\n" +
 	"\x1eACCESS_KIND_DIRECT_TRANSACTION\x10\x04\x12\x15\n" +
-	"\x11ACCESS_KIND_MERGE\x10\x05B<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
+	"\x11ACCESS_KIND_MERGE\x10\x05\x12&\n" +
+	"\"ACCESS_KIND_PRIOR_SPEND_CORRECTION\x10\x06B<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
 var (
 	file_pomona_v1_access_proto_rawDescOnce sync.Once
@@ -395,25 +476,27 @@ func file_pomona_v1_access_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_pomona_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_pomona_v1_access_proto_goTypes = []any{
 	(AccessKind)(0),                   // 0: pomona.v1.AccessKind
 	(*AccessRecord)(nil),              // 1: pomona.v1.AccessRecord
-	(*ListAccessRecordsRequest)(nil),  // 2: pomona.v1.ListAccessRecordsRequest
-	(*ListAccessRecordsResponse)(nil), // 3: pomona.v1.ListAccessRecordsResponse
-	(*Outcome)(nil),                   // 4: pomona.v1.Outcome
-	(GroupKind)(0),                    // 5: pomona.v1.GroupKind
+	(*PriorSpendCorrection)(nil),      // 2: pomona.v1.PriorSpendCorrection
+	(*ListAccessRecordsRequest)(nil),  // 3: pomona.v1.ListAccessRecordsRequest
+	(*ListAccessRecordsResponse)(nil), // 4: pomona.v1.ListAccessRecordsResponse
+	(*Outcome)(nil),                   // 5: pomona.v1.Outcome
+	(GroupKind)(0),                    // 6: pomona.v1.GroupKind
 }
 var file_pomona_v1_access_proto_depIdxs = []int32{
 	0, // 0: pomona.v1.AccessRecord.kind:type_name -> pomona.v1.AccessKind
-	4, // 1: pomona.v1.AccessRecord.transaction:type_name -> pomona.v1.Outcome
-	5, // 2: pomona.v1.ListAccessRecordsRequest.group_kind:type_name -> pomona.v1.GroupKind
-	1, // 3: pomona.v1.ListAccessRecordsResponse.records:type_name -> pomona.v1.AccessRecord
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: pomona.v1.AccessRecord.transaction:type_name -> pomona.v1.Outcome
+	2, // 2: pomona.v1.AccessRecord.correction:type_name -> pomona.v1.PriorSpendCorrection
+	6, // 3: pomona.v1.ListAccessRecordsRequest.group_kind:type_name -> pomona.v1.GroupKind
+	1, // 4: pomona.v1.ListAccessRecordsResponse.records:type_name -> pomona.v1.AccessRecord
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_access_proto_init() }
@@ -429,7 +512,7 @@ func file_pomona_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_access_proto_rawDesc), len(file_pomona_v1_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

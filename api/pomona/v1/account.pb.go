@@ -150,7 +150,10 @@ type GetPatientPoliciesResponse struct {
 	EnrolledDuplicateIndexes []uint32 `protobuf:"fixed32,5,rep,packed,name=enrolled_duplicate_indexes,json=enrolledDuplicateIndexes,proto3" json:"enrolled_duplicate_indexes,omitempty"`
 	// One per enrolled duplicate: the number of its person's tokens, which rises
 	// whenever its kept token changes.
-	TokenCounts   []byte `protobuf:"bytes,6,opt,name=token_counts,json=tokenCounts,proto3" json:"token_counts,omitempty"`
+	TokenCounts []byte `protobuf:"bytes,6,opt,name=token_counts,json=tokenCounts,proto3" json:"token_counts,omitempty"`
+	// One per element of duplicate_indexes: MergeSummary.overlap_units of the person,
+	// or 2^64 - 1 while that is unbounded or the merge is pending.
+	OverlapUnits  []uint64 `protobuf:"varint,7,rep,packed,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +226,13 @@ func (x *GetPatientPoliciesResponse) GetEnrolledDuplicateIndexes() []uint32 {
 func (x *GetPatientPoliciesResponse) GetTokenCounts() []byte {
 	if x != nil {
 		return x.TokenCounts
+	}
+	return nil
+}
+
+func (x *GetPatientPoliciesResponse) GetOverlapUnits() []uint64 {
+	if x != nil {
+		return x.OverlapUnits
 	}
 	return nil
 }
@@ -635,7 +645,7 @@ const file_pomona_v1_account_proto_rawDesc = "" +
 	"\x19GetPatientPoliciesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"\x95\x02\n" +
+	"patientSet\"\xba\x02\n" +
 	"\x1aGetPatientPoliciesResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\aR\x0epatientIndexes\x12\x1d\n" +
 	"\n" +
@@ -643,7 +653,8 @@ const file_pomona_v1_account_proto_rawDesc = "" +
 	"\x11duplicate_indexes\x18\x03 \x03(\aR\x10duplicateIndexes\x12!\n" +
 	"\fkept_indexes\x18\x04 \x03(\aR\vkeptIndexes\x12<\n" +
 	"\x1aenrolled_duplicate_indexes\x18\x05 \x03(\aR\x18enrolledDuplicateIndexes\x12!\n" +
-	"\ftoken_counts\x18\x06 \x01(\fR\vtokenCounts\"Q\n" +
+	"\ftoken_counts\x18\x06 \x01(\fR\vtokenCounts\x12#\n" +
+	"\roverlap_units\x18\a \x03(\x04R\foverlapUnits\"Q\n" +
 	"\x1aListHospitalBudgetsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -15,9 +14,6 @@ import (
 
 // A shard answers a withdrawal or a declaration that names duplicates with their kept tokens. This file continues
 // such calls there, with one command for each shard, and again for the kept tokens that have become duplicates.
-
-// maxConcurrentConversionCount bounds the merges of version 2 that one batch converts at a time.
-const maxConcurrentConversionCount = 32
 
 // splitDigests returns one element for each shard that has some of digests. positions is nil or has one for each.
 func (protocol *Protocol) splitDigests(digests []byte, positions []uint32) []shardTokens {
@@ -65,6 +61,7 @@ func (protocol *Protocol) declareBatch(
 			return nil, err
 		}
 		var forwarded shardTokens
+		namedIndexes := map[uint32]patient.Index{}
 		for index, result := range results {
 			part, answer := parts[index], result.Enrollment
 			response.PatientIndexes = append(response.PatientIndexes, answer.GetPatientIndexes()...)
@@ -74,16 +71,26 @@ func (protocol *Protocol) declareBatch(
 			response.ConflictPositions = appendSelected(response.ConflictPositions, part.positions, answer.GetConflictPositions())
 			response.UnboundedPositions = appendSelected(response.UnboundedPositions, part.positions, answer.GetUnboundedPositions())
 			forwarded.positions = appendSelected(forwarded.positions, part.positions, result.ForwardedPositions)
+			for number, namedIndex := range result.ForwardedNamedIndexes {
+				namedIndexes[part.positions[result.ForwardedPositions[number]]] = namedIndex
+			}
 			forwarded.digests = append(forwarded.digests, result.ForwardedDigests...)
 			unconvertedDigests = append(unconvertedDigests, result.KeptDigests...)
 		}
 		// The IDs of a request's Enroll commands differ only by their first positions, which are below 2^32.
 		parts, makeCommand = protocol.splitDigests(forwarded.digests, forwarded.positions), func(part shardTokens) *statev1.ShardCommand {
-			return &statev1.ShardCommand{Operation: &statev1.ShardCommand_DeclarePriorSpend{DeclarePriorSpend: &statev1.DeclarePriorSpend{
-				Hospital: enroll.Hospital, Order: enroll.Policy.Order, SharesPriorSpend: enroll.SharesPriorSpend,
+			declaration := &statev1.DeclarePriorSpend{
+				Hospital: enroll.Hospital, Order: enroll.Policy.Order, SharesPriorSpend: enroll.SharesPriorSpend, SpendId: enroll.SpendId,
 				TokenDigests: part.digests, PriorSpendUnits: appendSelected(nil, priorSpendUnits, part.positions),
 				RequestId: enroll.RequestId + forwardCount<<32,
-			}}}
+			}
+			for _, position := range part.positions {
+				// A shard below version 4 gives no index.
+				if namedIndex, found := namedIndexes[position]; found {
+					declaration.NamedIndexes = append(declaration.NamedIndexes, namedIndex)
+				}
+			}
+			return &statev1.ShardCommand{Operation: &statev1.ShardCommand_DeclarePriorSpend{DeclarePriorSpend: declaration}}
 		}
 	}
 	return response, protocol.convertMerges(ctx, unconvertedDigests)
@@ -95,20 +102,6 @@ func appendSelected[Element any](destination, source []Element, offsets []uint32
 		destination = append(destination, source[offset])
 	}
 	return destination
-}
-
-// convertMerges calls [Protocol.convertMerge] for each of the concatenated keptDigests. A shard does not list a
-// converted merge again, so a call that times out makes progress.
-func (protocol *Protocol) convertMerges(ctx context.Context, keptDigests []byte) error {
-	sorted := slices.SortedFunc(slices.Chunk(keptDigests, patient.DigestSize), bytes.Compare)
-	for digests := range slices.Chunk(slices.CompactFunc(sorted, bytes.Equal), maxConcurrentConversionCount) {
-		errs := make([]error, len(digests))
-		runInParallel(len(digests), func(index int) { errs[index] = protocol.convertMerge(ctx, digests[index]) })
-		if err := cmp.Or(errs...); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // WithdrawTokens withdraws tokens, enrolled or not, and the kept tokens of those that are duplicates. It returns the

@@ -168,7 +168,15 @@ func (ledger *memoryLedger) enrollToken(
 	hospital string, policy *pomonav1.Policy, number int, priorSpendUnits uint64,
 ) (*pomonav1.EnrollPatientsResponse, error) {
 	requestID, tokens := uint64(len(ledger.commands)+1), []patient.Token{makeToken(number)}
-	return ledger.EnrollTokens(ledger.t.Context(), nil, requestID, hospital, policy, tokens, []uint64{priorSpendUnits}, false)
+	return ledger.EnrollTokens(ledger.t.Context(), Enrollment{
+		RequestID: requestID, Hospital: hospital, Policy: policy, Tokens: tokens, PriorSpendUnits: []uint64{priorSpendUnits},
+	})
+}
+
+// importFile enrolls tokens at hospital "north" with highPolicy.
+func (ledger *memoryLedger) importFile(requestID uint64, tokens []patient.Token, priorSpendUnits []uint64) *pomonav1.EnrollPatientsResponse {
+	enrollment := Enrollment{RequestID: requestID, Hospital: "north", Policy: highPolicy, Tokens: tokens, PriorSpendUnits: priorSpendUnits}
+	return testutil.Must(ledger.EnrollTokens(ledger.t.Context(), enrollment))
 }
 
 func (ledger *memoryLedger) readBudget(number int) *pomonav1.GetBudgetResponse {

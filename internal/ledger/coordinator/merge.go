@@ -12,7 +12,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
@@ -26,7 +25,7 @@ import (
 //     withdrawals, declarations and reads, and the coordinator continues these calls there before it answers.
 //  4. When no reservation on any of the tokens is undecided, their spend is final, and is read. The search of the
 //     access log for shared transactions may take several calls; see mergesearch.go.
-//  5. One command charges it to the kept token, copies any withdrawal and ends the suspension.
+//  5. One command charges it to the kept token, copies the entries of prior spend and any withdrawal, and ends the suspension.
 
 // Merge is the argument of [Protocol.MergePatients].
 type Merge struct {
@@ -184,11 +183,15 @@ func (token tokenBudget) addUnresolvedHolds() {
 // makeFinalUpdate returns the command of step 5.
 func makeFinalUpdate(person *statev1.PersonRecord, tokens []tokenBudget, overlapUnits uint64) (*statev1.UpdateMerge, error) {
 	var duplicates []*statev1.Balance
+	var entries []*statev1.SpendEntrySet
 	var policyIDs []uint32
 	for _, token := range tokens[1:] {
-		if token.balance.PriorSpend == nil {
+		switch hasEntries := tokens[0].balance.SpendEntries != nil; {
+		case hasEntries && token.balance.SpendEntries != nil:
+			entries = append(entries, token.balance.SpendEntries)
+		case hasEntries || token.balance.PriorSpend == nil:
 			return nil, apierror.New(apierror.Unavailable,
-				"the call needs cluster version %d, but a duplicate's shard has an earlier leader", clusterversion.Third)
+				"the shards of the person's tokens have not all reached the same cluster version and converted their prior spend")
 		}
 		duplicates = append(duplicates,
 			&statev1.Balance{Policy: token.Policy, Statement: token.Statement, PriorSpend: token.balance.PriorSpend})
@@ -197,41 +200,16 @@ func makeFinalUpdate(person *statev1.PersonRecord, tokens []tokenBudget, overlap
 	state := budget.DescribeDuplicates(tokens[0].Policy, duplicates)
 	state.OverlapUnits = overlapUnits
 	return &statev1.UpdateMerge{
-		TokenDigest: person.TokenDigests[0], State: state, DuplicatePolicyIds: policyIDs,
+		TokenDigest: person.TokenDigests[0], State: state, DuplicatePolicyIds: policyIDs, DuplicateEntries: entries,
 		ConsentWithdrawn: slices.ContainsFunc(tokens, func(token tokenBudget) bool { return token.ConsentWithdrawn }),
 	}, nil
-}
-
-// convertMerge gives a merge that finished at version 2 its duplicates' declarations. It never finishes a merge.
-func (protocol *Protocol) convertMerge(ctx context.Context, keptDigest []byte) error {
-	person, err := protocol.getPerson(ctx, keptDigest)
-	if err != nil {
-		return err
-	}
-	tokens, err := protocol.readPerson(ctx, person)
-	if apierror.GetReason(err) == apierror.UnknownPatient {
-		// A restore has lost one of the tokens. The merge cannot read any spend until that token is enrolled again.
-		return nil
-	} else if err != nil {
-		return err
-	}
-	state := tokens[0].balance.Merge
-	if !state.GetFinished() || int(state.TokenCount) != len(tokens) ||
-		slices.ContainsFunc(tokens[1:], func(token tokenBudget) bool { return token.Provisional }) {
-		return apierror.New(apierror.Unavailable, "the merge of a patient with prior spend is unfinished, or its spend is not settled")
-	}
-	update, err := makeFinalUpdate(person, tokens, state.OverlapUnits)
-	if err != nil {
-		return err
-	}
-	return protocol.proposeMergeUpdate(ctx, update)
 }
 
 // describeMerge completes the budget of a kept token.
 func (token tokenBudget) describeMerge(isDuplicate bool) {
 	state := token.balance.Merge
 	summary := &pomonav1.MergeSummary{
-		TokenCount: state.TokenCount, Duplicate: isDuplicate, Pending: !state.Finished, WithheldUnits: state.WithheldUnits,
+		TokenCount: state.TokenCount, Duplicate: isDuplicate, Pending: budget.IsMergePending(token.balance), WithheldUnits: state.WithheldUnits,
 	}
 	if summary.SpendUnbounded = state.SpendUnits == math.MaxUint64; !summary.SpendUnbounded {
 		summary.SpendUnits = accounting.AddUnits(state.SpendUnits, token.balance.DuplicatePriorSpendUnits)

@@ -8,12 +8,14 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -43,18 +45,9 @@ func (ledger *memoryLedger) recordMerge(kept, duplicate int) *statev1.PersonReco
 	return result.Person
 }
 
-// mergeAtSecondVersion proposes the commands of that version's coordinator, which computed spendUnits and overlapUnits.
-func (ledger *memoryLedger) mergeAtSecondVersion(kept, duplicate int, spendUnits, overlapUnits uint64) {
-	state := &statev1.MergeState{TokenCount: 2, Finished: true, SpendUnits: spendUnits, OverlapUnits: overlapUnits}
-	updates := budget.ListMergeSuspensions(ledger.recordMerge(kept, duplicate))
-	for _, update := range append(updates, &statev1.UpdateMerge{TokenDigest: makeTokenDigest(kept), State: state}) {
-		testutil.RequireNoError(ledger.t, ledger.proposeMergeUpdate(ledger.t.Context(), update))
-	}
-}
-
 func TestMergeSearchesALongLogToItsEnd(t *testing.T) {
 	for _, assumesUnsampled := range []bool{false, true} {
-		ledger := newEnrolledLedger(t, clusterversion.Third, 5)
+		ledger := newEnrolledLedger(t, clusterversion.Current, 5)
 		for range 20 {
 			ledger.chargeTokens(1, false, 4)
 		}
@@ -75,99 +68,8 @@ func TestMergeSearchesALongLogToItsEnd(t *testing.T) {
 	}
 }
 
-func TestRepeatedMergeRepairsAnOverlapOfSecondVersion(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third-1, 4)
-	ledger.chargeTokens(10, false, 0)
-	ledger.chargeTokens(10, false, 1)
-	ledger.chargeTokens(10, true, 2, 3)
-	// Both searches timed out, and the second assumed unsampled releases.
-	ledger.mergeAtSecondVersion(0, 1, 10, math.MaxUint64)
-	ledger.mergeAtSecondVersion(2, 3, 10, 20)
-	ledger.enterVersion(clusterversion.Third)
-	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
-	ledger.expectCommitted(0, 20)
-	testutil.Must(ledger.finishMerge(ledger.makeMerge(2, 3)))
-	ledger.expectCommitted(2, highPolicy.CapacityUnits)
-}
-
-func TestDeclarationConvertsAMergeOfSecondVersion(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third-1, 4)
-	ledger.chargeTokens(10, false, 1)
-	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 4))
-	ledger.mergeAtSecondVersion(0, 1, 10+4, 0)
-	testutil.Must(ledger.enrollToken("south", memoryPolicies[0], 3, 1))
-	ledger.mergeAtSecondVersion(2, 3, math.MaxUint64, 0)
-	ledger.enterVersion(clusterversion.Third)
-
-	testutil.Must(ledger.enrollToken("south", highPolicy, 0, 4))
-	ledger.expectCommitted(0, 10+4)
-	testutil.Must(ledger.enrollToken("south", highPolicy, 3, 4))
-	ledger.expectCommitted(2, 4)
-}
-
-func TestRepeatedValuesOfMergedTokensAreNoConflict(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
-	testutil.Must(ledger.enrollToken("north", highPolicy, 0, 3))
-	testutil.Must(ledger.enrollToken("north", highPolicy, 1, 4))
-	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
-	for _, step := range []struct {
-		number               int
-		units, expectedUnits uint64
-		isConflict           bool
-	}{
-		{0, 3, 7, false}, {1, 4, 7, false}, {0, 4, 7, true}, {0, 4, 7, true}, {0, 7, 7, true}, {0, 7, 7, false},
-		{1, 5, 7, true}, {1, 8, 8, true}, {1, 8, 8, true}, {0, 8, 8, true}, {0, 8, 8, false},
-	} {
-		response := testutil.Must(ledger.enrollToken("north", highPolicy, step.number, step.units))
-		if ledger.expectCommitted(0, step.expectedUnits); (len(response.ConflictPositions) > 0) != step.isConflict {
-			t.Errorf("step %+v: response is %v", step, response)
-		}
-	}
-}
-
-func TestNewValueOfAMergedTokenIsAConflict(t *testing.T) {
-	for earlierNumber := range 2 {
-		ledger, tokens := newEnrolledLedger(t, clusterversion.Third, 2), []patient.Token{makeToken(0), makeToken(1)}
-		testutil.Must(ledger.enrollToken("north", highPolicy, earlierNumber, 1))
-		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
-		newPosition := uint32(1 - earlierNumber)
-		// The second call is a retry of the first, and the third a repeated import.
-		for _, step := range []struct {
-			requestID        uint64
-			expectedPosition uint32
-		}{{1 << 20, newPosition}, {1 << 20, newPosition}, {1 << 21, 1}} {
-			response := testutil.Must(ledger.EnrollTokens(t.Context(), nil, step.requestID, "north", highPolicy, tokens, []uint64{1, 1}, false))
-			// The duplicate's row is also a conflict if the kept token's new value is applied before it.
-			if slices.Index(response.ConflictPositions, step.expectedPosition) != 0 || response.RaisedPriorSpendCount != 0 {
-				t.Errorf("step %+v: response is %v", step, response)
-			}
-			ledger.restartShards()
-		}
-	}
-}
-
-func TestValuesForBothMergedTokensConflictUntilReplacedByTheirSum(t *testing.T) {
-	ledger, tokens := newEnrolledLedger(t, clusterversion.Third, 2), []patient.Token{makeToken(0), makeToken(1)}
-	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
-	for index, step := range []struct {
-		units      []uint64
-		isConflict bool
-	}{{[]uint64{5, 5}, true}, {[]uint64{5, 5}, true}, {[]uint64{10, 0}, true}, {[]uint64{10, 0}, false}} {
-		response := testutil.Must(ledger.EnrollTokens(t.Context(), nil, uint64(index+1)<<20, "north", highPolicy, tokens, step.units, false))
-		if (len(response.ConflictPositions) > 0) != step.isConflict {
-			t.Errorf("step %d, %+v: response is %v", index, step, response)
-		}
-	}
-	// A hospital that has only the duplicate may state its total for that token.
-	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 2))
-	if response := testutil.Must(ledger.enrollToken("south", highPolicy, 1, 2)); len(response.ConflictPositions) > 0 {
-		t.Errorf("response is %v, expected no conflict", response)
-	}
-	ledger.expectCommitted(0, 12)
-}
-
 func TestRepeatedImportReportsAnotherPolicy(t *testing.T) {
-	for _, version := range []uint32{2, clusterversion.Third} {
+	for _, version := range []uint32{2, 3, clusterversion.Current} {
 		ledger := newEnrolledLedger(t, version, 1)
 		for _, policy := range memoryPolicies {
 			for _, units := range []uint64{0, 0, 1, 1} {
@@ -181,7 +83,7 @@ func TestRepeatedImportReportsAnotherPolicy(t *testing.T) {
 }
 
 func TestRetriedWithdrawalOfADuplicateHasOneAccessRecord(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	ledger := newEnrolledLedger(t, clusterversion.Current, 2)
 	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
 	for _, step := range []struct {
 		actor         string
@@ -199,7 +101,7 @@ func TestRetriedWithdrawalOfADuplicateHasOneAccessRecord(t *testing.T) {
 }
 
 func TestRepeatedMergeFinishesBesideAnUnresolvedHold(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	ledger := newEnrolledLedger(t, clusterversion.Current, 2)
 	ledger.chargeTokens(10, false, 1)
 	// The log lacks the direct spend, so the overlap is twice the smaller amount.
 	ledger.accessLogs[0] = nil
@@ -223,7 +125,7 @@ func TestRepeatedMergeFinishesBesideAnUnresolvedHold(t *testing.T) {
 }
 
 func TestOverspendIsReportedBesideAnUnboundedAmount(t *testing.T) {
-	ledger, units := newEnrolledLedger(t, clusterversion.Third, 2), highPolicy.CapacityUnits*2/3
+	ledger, units := newEnrolledLedger(t, clusterversion.Current, 2), highPolicy.CapacityUnits*2/3
 	ledger.chargeTokens(units, true, 0, 1)
 	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
 	if response := ledger.readBudget(0); !response.Merge.OverlapUnbounded || response.ExcessPriorSpendUnits != 2*units-highPolicy.CapacityUnits {
@@ -232,7 +134,7 @@ func TestOverspendIsReportedBesideAnUnboundedAmount(t *testing.T) {
 }
 
 func TestMergeIntoALaxPolicyWithoutAllowanceIsRefused(t *testing.T) {
-	ledger, strict := newMemoryLedger(t, clusterversion.Third), makePolicy(1, 2, 12)
+	ledger, strict := newMemoryLedger(t, clusterversion.Current), makePolicy(1, 2, 12)
 	testutil.Must(ledger.enrollToken("north", memoryPolicies[0], 0, 0))
 	testutil.Must(ledger.enrollToken("north", strict, 1, 0))
 	if _, err := ledger.finishMerge(ledger.makeMerge(0, 1)); apierror.GetReason(err) != apierror.Conflict {
@@ -243,7 +145,7 @@ func TestMergeIntoALaxPolicyWithoutAllowanceIsRefused(t *testing.T) {
 }
 
 func TestOvertakenMergeHasItsAccessRecord(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third, 4)
+	ledger := newEnrolledLedger(t, clusterversion.Current, 4)
 	ledger.recordMerge(0, 1)
 	for _, step := range []struct {
 		kept, duplicate int
@@ -259,7 +161,7 @@ func TestOvertakenMergeHasItsAccessRecord(t *testing.T) {
 }
 
 func TestPendingMergeShowsWithdrawalAndOutlastsAnImport(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	ledger := newEnrolledLedger(t, clusterversion.Current, 2)
 	testutil.Must(ledger.WithdrawTokens(t.Context(), nil, "north", []patient.Token{makeToken(1)}))
 	for _, suspension := range budget.ListMergeSuspensions(ledger.recordMerge(0, 1)) {
 		testutil.RequireNoError(t, ledger.proposeMergeUpdate(t.Context(), suspension))
@@ -276,7 +178,7 @@ func TestPendingMergeShowsWithdrawalAndOutlastsAnImport(t *testing.T) {
 }
 
 func TestCanceledMergeStaysPending(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	ledger := newEnrolledLedger(t, clusterversion.Current, 2)
 	merge := ledger.makeMerge(0, 1)
 	merge.IsCanceled = func() bool { return true }
 	isFinished := testutil.Must(ledger.MergePatients(t.Context(), merge))
@@ -289,7 +191,7 @@ func TestCanceledMergeStaysPending(t *testing.T) {
 
 func TestCallsForManyDuplicatesNeedFewCommands(t *testing.T) {
 	const personCount, maxCommandCount = 100, memoryShardCount * (1 + memoryShardCount)
-	ledger := newEnrolledLedger(t, clusterversion.Third, 2*personCount)
+	ledger := newEnrolledLedger(t, clusterversion.Current, 2*personCount)
 	var duplicates []patient.Token
 	var units []uint64
 	for kept := range personCount {
@@ -299,7 +201,7 @@ func TestCallsForManyDuplicatesNeedFewCommands(t *testing.T) {
 	// The retry has the first try's request ID, and must get its answer.
 	for range 2 {
 		ledger.commands = nil
-		response := testutil.Must(ledger.EnrollTokens(t.Context(), nil, 1<<20, "north", highPolicy, duplicates, units, false))
+		response := ledger.importFile(1<<20, duplicates, units)
 		testutil.Must(ledger.WithdrawTokens(t.Context(), nil, "north", duplicates))
 		if len(ledger.commands) > 2*maxCommandCount || response.RaisedPriorSpendCount != personCount ||
 			len(response.ConflictPositions) != personCount || !slices.IsSorted(response.ConflictPositions) {
@@ -315,7 +217,7 @@ func TestCallsForManyDuplicatesNeedFewCommands(t *testing.T) {
 
 func TestRecordedMergeDeniesItsTokensAfterAnyInterruption(t *testing.T) {
 	for callCount, isFinished := 0, false; !isFinished; callCount++ {
-		ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+		ledger := newEnrolledLedger(t, clusterversion.Current, 2)
 		ledger.interruptCalls(callCount, func() { isFinished, _ = ledger.MergePatients(t.Context(), ledger.makeMerge(0, 1)) })
 		testutil.RequireNoError(t, ledger.SuspendUnconfirmedMerges(t.Context()))
 		expectedAdmitted, expectedRecordCount := []int{0, 1}, 0
@@ -342,7 +244,7 @@ func (ledger *memoryLedger) isMergeFinished(number int) bool {
 }
 
 func TestOverspendOfADuplicateNeedsOnlyItsShards(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	ledger := newEnrolledLedger(t, clusterversion.Current, 2)
 	ledger.chargeTokens(1, false, 0)
 	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
 	// A call to the catalog now panics.
@@ -356,7 +258,7 @@ func TestOverspendOfADuplicateNeedsOnlyItsShards(t *testing.T) {
 }
 
 func TestDuplicateIsShownAsWithdrawnOnlyIfThePersonIsDenied(t *testing.T) {
-	ledger := newMemoryLedger(t, clusterversion.Third)
+	ledger := newMemoryLedger(t, clusterversion.Current)
 	for number := range 2 {
 		testutil.Must(ledger.enrollToken("north", memoryPolicies[0], number, 0))
 	}
@@ -374,64 +276,41 @@ func TestDuplicateIsShownAsWithdrawnOnlyIfThePersonIsDenied(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: a value does not show whether it is the person's total.
-func TestSeparateValuesAfterAMergeAreAdded(t *testing.T) {
-	ledger := newMemoryLedger(t, clusterversion.Third)
-	for number := range 2 {
-		testutil.Must(ledger.enrollToken("north", memoryPolicies[0], number, 0))
-	}
-	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
-	for number, units := range []uint64{6, 5} {
-		if response := testutil.Must(ledger.enrollToken("north", memoryPolicies[0], number, units)); len(response.ConflictPositions) != 1 {
-			t.Fatalf("the response for token %d is %v, expected a conflict", number, response)
-		}
-	}
-	if units := ledger.readBudget(0).CommittedUnits; units != 6 {
-		t.Fatalf("committed_units is %d: if it is 11, the bug is fixed, so make this the expected result and delete the known issue", units)
-	}
-	t.Skip("expected failure: separate values of 6 and 5 count as 6")
-}
-
-// This test shows an open bug, and is expected to fail: version 2 did not store whether a value preceded the merge.
-func TestUpgradeCorrectsAValueDoubledForADuplicate(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Third-1, 2)
-	testutil.Must(ledger.enrollToken("north", highPolicy, 1, 4))
-	ledger.mergeAtSecondVersion(0, 1, 4, 0)
-	testutil.Must(ledger.enrollToken("north", highPolicy, 0, 4))
-	ledger.enterVersion(clusterversion.Third)
-	testutil.Must(ledger.enrollToken("north", highPolicy, 0, 4))
-	if units := ledger.readBudget(0).CommittedUnits; units != 8 {
-		t.Fatalf("committed_units is %d: if it is 4, the bug is fixed, so make this the expected result and delete the known issue", units)
-	}
-	t.Skip("expected failure: one value of 4, restated for the kept token, counts as 8")
-}
-
-func TestHiddenValueOfThreeTokensStaysAConflict(t *testing.T) {
-	tokens := []patient.Token{makeToken(0), makeToken(1), makeToken(2)}
-	// Token 1 has 2 units and is merged into token 0. The file has units, and is imported twice after secondMerge.
+func TestMergeChargesTwiceTheShareOfEachRestore(t *testing.T) {
+	const billionths = 1_000_000
+	shareUnits := accounting.ScaleUnits(highPolicy.CapacityUnits, billionths)
 	for name, testCase := range map[string]struct {
-		units                   []uint64
-		secondMerge             [2]int
-		isImportedBetweenMerges bool
-		isConflict              bool
+		// The transaction charges chargedNumbers, and its record is lost or has an unknown outcome.
+		units                uint64
+		chargedNumbers       []int
+		isUnknown            bool
+		expectedOverlapUnits uint64
 	}{
-		"equal values of two duplicates": {[]uint64{0, 2, 2}, [2]int{0, 2}, false, true},
-		"another duplicate":              {[]uint64{2, 2, 0}, [2]int{0, 2}, true, true},
-		"another kept token":             {[]uint64{2, 2, 0}, [2]int{2, 0}, true, true},
-		"total and a later duplicate":    {[]uint64{7, 0, 3}, [2]int{0, 2}, true, false},
+		"no transaction":            {0, nil, false, 2 * 2 * shareUnits},
+		"lost record":               {shareUnits, []int{0, 1}, false, 2 * 3 * shareUnits},
+		"lost record above a share": {3 * shareUnits, []int{0, 1}, false, math.MaxUint64},
+		"unknown outcome of one":    {9 * shareUnits, []int{1}, true, 2 * 2 * shareUnits},
+		"unknown outcome of both":   {9 * shareUnits, []int{0, 1}, true, math.MaxUint64},
 	} {
-		ledger := newEnrolledLedger(t, clusterversion.Third, len(tokens))
-		importFile := func() (isConflict bool) {
-			requestID := uint64(len(ledger.commands)) << 20
-			return len(testutil.Must(ledger.EnrollTokens(t.Context(), nil, requestID, "north", highPolicy, tokens, testCase.units, false)).ConflictPositions) > 0
+		ledger := newEnrolledLedger(t, clusterversion.Current, 2)
+		ledger.chargeTokens(testCase.units, false, testCase.chargedNumbers...)
+		ledger.accessLogs[0][0].Transaction.State = pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED
+		if testCase.isUnknown {
+			ledger.accessLogs[0][0].Transaction.Reason = restorerecord.UnknownOutcomeReason
 		}
-		testutil.Must(ledger.enrollToken("north", highPolicy, 1, 2))
-		if testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1))); testCase.isImportedBetweenMerges {
-			importFile()
+		for _, restoreID := range []string{"first", "second"} {
+			restore := &statev1.RestoreShard{RestoreId: restoreID, UnarchivedBillionths: billionths}
+			for shard := range uint32(memoryShardCount) {
+				ledger.callShard(shard, &statev1.ShardCommand{Operation: &statev1.ShardCommand_RestoreShard{RestoreShard: restore}})
+			}
 		}
-		testutil.Must(ledger.finishMerge(ledger.makeMerge(testCase.secondMerge[0], testCase.secondMerge[1])))
-		if importFile(); importFile() != testCase.isConflict {
-			t.Errorf("%s: the repeated import's conflict is %v, expected %v", name, !testCase.isConflict, testCase.isConflict)
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+		summary := ledger.readBudget(0).Merge
+		if summary.OverlapUnbounded {
+			summary.OverlapUnits = math.MaxUint64
+		}
+		if summary.OverlapUnits != testCase.expectedOverlapUnits {
+			t.Errorf("%s: the overlap is %d, expected %d", name, summary.OverlapUnits, testCase.expectedOverlapUnits)
 		}
 	}
 }

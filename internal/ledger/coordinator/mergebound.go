@@ -39,6 +39,9 @@ func boundPairwiseOverlap(amounts []uint64) (units uint64) {
 func (protocol *Protocol) boundOverlap(ctx context.Context, scan overlapScan, assumesUnsampled bool) (uint64, error) {
 	// No mechanism is known for direct transactions of version 1, a restore's gap, or a study that a restore has lost.
 	tokens, units, unexplainedUnits := scan.tokens, scan.OverlapUnits, scan.boundUnseenOverlap()
+	if scan.isUnseenOverlapUnsampled() {
+		units, unexplainedUnits = accounting.AddUnits(units, unexplainedUnits), 0
+	}
 	spendsByStudy := map[string][]*pomonav1.StudySpend{}
 	for _, token := range tokens {
 		for _, spend := range token.Statement.Studies {

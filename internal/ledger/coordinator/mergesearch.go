@@ -3,10 +3,12 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -62,6 +64,22 @@ func (scan overlapScan) boundUnseenOverlap() uint64 {
 	return boundPairwiseOverlap(unseenUnits)
 }
 
+// isUnseenOverlapUnsampled reports whether restores from the archive explain all direct spend of the duplicates that has
+// not been found. Each charges a share for the holds that the shard had not archived, and may lose the records of
+// transactions that cost up to the same share. Neither kind is ever sampled, so [overlapScan.boundUnseenOverlap] holds.
+func (scan overlapScan) isUnseenOverlapUnsampled() bool {
+	for position, duplicate := range scan.tokens[1:] {
+		explainedUnits := accounting.AddUnits(scan.FoundUnits[position], accounting.MultiplyUnits(duplicate.Statement.RestoreUnits, 2))
+		if len(scan.UnsharedUnknownUnits) > 0 {
+			explainedUnits = accounting.AddUnits(explainedUnits, scan.UnsharedUnknownUnits[position])
+		}
+		if duplicate.Statement.DirectTransactionUnits > explainedUnits {
+			return false
+		}
+	}
+	return true
+}
+
 // addPage ends a group at its first page's end cursor, because later records charge no duplicate.
 func (scan overlapScan) addPage(page *pomonav1.ListAccessRecordsResponse) {
 	for _, record := range page.GetRecords() {
@@ -75,7 +93,28 @@ func (scan overlapScan) addPage(page *pomonav1.ListAccessRecordsResponse) {
 	}
 }
 
+// addUnknownOutcome handles a transaction that a restore charged in full, without knowing whether it was sampled. That
+// matters only if it had several of the tokens.
+func (scan overlapScan) addUnknownOutcome(record *pomonav1.AccessRecord) {
+	admitted := patient.OpenPackedSet(record.PatientSet)
+	isAdmitted := func(token tokenBudget) bool { return admitted.Contains(token.balance.PatientIndex) }
+	position := slices.IndexFunc(scan.tokens, isAdmitted)
+	if position <= 0 || slices.ContainsFunc(scan.tokens[position+1:], isAdmitted) || scan.tokens[position].Statement.RestoreUnits == 0 {
+		return
+	}
+	if len(scan.UnsharedUnknownUnits) == 0 {
+		scan.UnsharedUnknownUnits = make([]uint64, len(scan.FoundUnits))
+	}
+	if costUnits, policyID := record.Transaction.CostUnits, scan.tokens[position].Policy.Id; int(policyID) < len(costUnits) {
+		scan.UnsharedUnknownUnits[position-1] = accounting.AddUnits(scan.UnsharedUnknownUnits[position-1], costUnits[policyID])
+	}
+}
+
 func (scan overlapScan) addRecord(record *pomonav1.AccessRecord) {
+	if outcome := record.Transaction; outcome.GetState() == pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED &&
+		outcome.Reason == restorerecord.UnknownOutcomeReason {
+		scan.addUnknownOutcome(record)
+	}
 	// A transaction that was opened at cluster version 1 has no actor, and no record of its sampling.
 	if record.Actor == "" || record.Transaction.GetState() != pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED {
 		return

@@ -20,15 +20,18 @@ const modelTokenCount = 6
 
 var modelHospitals = [...]string{"north", "south", ""}
 
-// modelPerson follows docs/hospital/token-files.md and docs/privacy-officer/merges.md.
+// modelPerson follows docs/privacy-officer/prior-spend.md and docs/privacy-officer/merges.md.
 type modelPerson struct {
 	// numbers has the kept token first.
 	numbers []int
 	policy  *pomonav1.Policy
-	// priorUnits[hospital][id] is the hospital's highest value at the order of memoryPolicies[id] or above.
-	priorUnits  [len(modelHospitals)][3]uint64
+	// priorUnits[entry][id] is the entry's highest value at the order of memoryPolicies[id] or above.
+	priorUnits  map[modelEntry][3]uint64
 	isWithdrawn bool
 }
+
+// modelEntry is the ID of an entry. At version 3 a hospital had one value for the whole person, and number is zero.
+type modelEntry struct{ hospital, number int }
 
 // modelRelease is a committed direct transaction.
 type modelRelease struct {
@@ -39,6 +42,7 @@ type modelRelease struct {
 
 // personModel runs each operation on a ledger and on the reference.
 type personModel struct {
+	version  uint32
 	ledger   *memoryLedger
 	random   *rand.Rand
 	persons  [modelTokenCount]*modelPerson
@@ -142,15 +146,27 @@ func (model *personModel) declarePriorSpend(number int) {
 	if model.random.IntN(4) == 0 {
 		policy = memoryPolicies[model.random.IntN(len(memoryPolicies))]
 	}
+	for other := range modelHospitals {
+		// Only the same hospital and token can restate an unbounded entry.
+		if highest := person.priorUnits[modelEntry{other, number}]; model.version >= clusterversion.Fourth && highest[person.policy.Id] < highest[0] {
+			hospital = other
+		}
+	}
 	_, wasUnbounded := model.computeSpend(person)
 	var response *pomonav1.EnrollPatientsResponse
 	model.runOperation(!wasUnbounded, func() (err error) {
 		response, err = model.ledger.enrollToken(modelHospitals[hospital], policy, number, units)
 		return err
 	})
-	for id := range policy.Id + 1 {
-		person.priorUnits[hospital][id] = max(person.priorUnits[hospital][id], units)
+	entry := modelEntry{hospital: hospital}
+	if model.version >= clusterversion.Fourth {
+		entry.number = number
 	}
+	highest := person.priorUnits[entry]
+	for id := range policy.Id + 1 {
+		highest[id] = max(highest[id], units)
+	}
+	person.priorUnits[entry] = highest
 	spentUnits, isUnbounded := model.computeSpend(person)
 	if (isUnbounded || spentUnits > person.policy.CapacityUnits) && len(response.ConflictPositions) != 1 {
 		model.ledger.t.Fatalf("response is %v for the overspent %+v, expected a conflict", response, person)
@@ -191,10 +207,11 @@ func (model *personModel) mergePersons(kept, duplicate *modelPerson) {
 		}
 		return err
 	})
-	for hospital, highest := range duplicate.priorUnits {
-		for id, units := range highest {
-			kept.priorUnits[hospital][id] += units
+	for entry, highest := range duplicate.priorUnits {
+		for id, units := range kept.priorUnits[entry] {
+			highest[id] += units
 		}
+		kept.priorUnits[entry] = highest
 	}
 	kept.numbers, kept.isWithdrawn = append(kept.numbers, duplicate.numbers...), kept.isWithdrawn || duplicate.isWithdrawn
 	for _, number := range duplicate.numbers {
@@ -219,14 +236,20 @@ func (model *personModel) chargeTokens(numbers []int) {
 
 // The reference is commutative and idempotent between merges, so each seed is one permutation with repeats.
 func TestPersonsMatchTheReferenceModel(t *testing.T) {
+	for _, version := range []uint32{clusterversion.Third, clusterversion.Current} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkReferenceModel(t, version) })
+	}
+}
+
+func checkReferenceModel(t *testing.T, version uint32) {
 	counts := map[string]int{}
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			model := &personModel{ledger: newMemoryLedger(t, clusterversion.Third), random: random, counts: counts}
+			model := &personModel{version: version, ledger: newMemoryLedger(t, version), random: random, counts: counts}
 			for number := range model.persons {
 				policy := memoryPolicies[min(random.IntN(5), 2)]
-				model.persons[number] = &modelPerson{numbers: []int{number}, policy: policy}
+				model.persons[number] = &modelPerson{numbers: []int{number}, policy: policy, priorUnits: map[modelEntry][3]uint64{}}
 				testutil.Must(model.ledger.enrollToken("north", policy, number, 0))
 			}
 			for range 40 {

@@ -30,8 +30,8 @@ type shardTokens struct {
 }
 
 // splitTokens returns one element for each shard that has tokens, in order of shard.
-func (coordinator *Coordinator) splitTokens(tokens []patient.Token) []shardTokens {
-	parts := make([]shardTokens, coordinator.layout.ShardCount)
+func (protocol *Protocol) splitTokens(tokens []patient.Token) []shardTokens {
+	parts := make([]shardTokens, protocol.layout.ShardCount)
 	for position := range tokens {
 		digest := tokens[position].GetDigest()
 		shard := digest.GetShard(len(parts))
@@ -54,36 +54,40 @@ func (part shardTokens) visitBatches(visit func(batch shardTokens) error) error 
 	return nil
 }
 
-// EnrollTokens enrolls on all shards in parallel. priorSpendUnits is empty or has
-// one value for each token. After an error, some patients may be enrolled.
-func (coordinator *Coordinator) EnrollTokens(
-	ctx context.Context,
-	caller *statev1.Caller,
-	requestID uint64,
-	hospital string,
-	policy *pomonav1.Policy,
-	tokens []patient.Token,
-	priorSpendUnits []uint64,
-	sharesPriorSpend bool,
-) (*pomonav1.EnrollPatientsResponse, error) {
+// Enrollment is the argument of [Protocol.EnrollTokens]. Its fields are as in pomonav1.EnrollPatientsRequest.
+type Enrollment struct {
+	Caller    *statev1.Caller
+	RequestID uint64
+	Hospital  string
+	Policy    *pomonav1.Policy
+	Tokens    []patient.Token
+	// PriorSpendUnits is empty, or has one value for each token.
+	PriorSpendUnits  []uint64
+	SpendID          string
+	SharesPriorSpend bool
+}
+
+// EnrollTokens enrolls on all shards in parallel. After an error, some patients may be enrolled.
+func (protocol *Protocol) EnrollTokens(ctx context.Context, enrollment Enrollment) (*pomonav1.EnrollPatientsResponse, error) {
+	tokens, priorSpendUnits := enrollment.Tokens, enrollment.PriorSpendUnits
 	response := &pomonav1.EnrollPatientsResponse{PatientIndexes: make([]patient.Index, len(tokens))}
-	parts := coordinator.splitTokens(tokens)
+	parts := protocol.splitTokens(tokens)
 	errs := make([]error, len(parts))
 	var mutex sync.Mutex // guards the counts and positions of response
 	runInParallel(len(parts), func(index int) {
 		errs[index] = parts[index].visitBatches(func(batch shardTokens) error {
 			enroll := &statev1.Enroll{
-				Caller:       caller,
-				Hospital:     hospital,
-				Policy:       policy,
+				Caller:       enrollment.Caller,
+				Hospital:     enrollment.Hospital,
+				Policy:       enrollment.Policy,
 				TokenDigests: batch.digests,
-				RequestId:    requestID + uint64(batch.positions[0]),
+				RequestId:    enrollment.RequestID + uint64(batch.positions[0]),
 			}
 			if enroll.MergesPriorSpend = len(priorSpendUnits) > 0; enroll.MergesPriorSpend {
-				enroll.SharesPriorSpend = sharesPriorSpend
+				enroll.SpendId, enroll.SharesPriorSpend = enrollment.SpendID, enrollment.SharesPriorSpend
 				enroll.PriorSpendUnits = appendSelected(nil, priorSpendUnits, batch.positions)
 			}
-			answer, err := coordinator.declareBatch(ctx, batch, enroll, priorSpendUnits)
+			answer, err := protocol.declareBatch(ctx, batch, enroll, priorSpendUnits)
 			if err != nil {
 				return err
 			}

@@ -361,3 +361,24 @@ func (client *Client) WithdrawPatients(
 ) (*pomonav1.WithdrawPatientsResponse, error) {
 	return callLedger(ctx, client, stub.WithdrawPatients, request, largeCall)
 }
+
+// GetPriorSpend calls LedgerService.GetPriorSpend.
+func (client *Client) GetPriorSpend(ctx context.Context, request *pomonav1.GetPriorSpendRequest) (*pomonav1.GetPriorSpendResponse, error) {
+	return callLedger(ctx, client, stub.GetPriorSpend, request, smallCall)
+}
+
+// CorrectPriorSpend calls LedgerService.CorrectPriorSpend.
+func (client *Client) CorrectPriorSpend(
+	ctx context.Context, request *pomonav1.CorrectPriorSpendRequest,
+) (*pomonav1.CorrectPriorSpendResponse, error) {
+	request = proto.CloneOf(request)
+	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
+	return callLedger(ctx, client, stub.CorrectPriorSpend, request, largeCall)
+}
+
+// ListPriorSpendReviews calls LedgerService.ListPriorSpendReviews.
+func (client *Client) ListPriorSpendReviews(
+	ctx context.Context, request *pomonav1.ListPriorSpendReviewsRequest,
+) (*pomonav1.ListPriorSpendReviewsResponse, error) {
+	return callLedger(ctx, client, stub.ListPriorSpendReviews, request, largeCall)
+}

@@ -38,3 +38,22 @@ func (manager *Manager) repeatMergeCheck(ctx context.Context, runCheck func(cont
 		cancel()
 	}
 }
+
+// migratePriorSpend is the work of a shard's leader from cluster version 4, until the shard's prior spend is converted.
+func (manager *Manager) migratePriorSpend(ctx context.Context, id sharding.GroupID, _ uint64) {
+	protocol := coordinator.New(ctx, manager.Router)
+	for delay := time.Duration(0); transport.Sleep(ctx, delay) == nil; {
+		if manager.Placements.GetClusterVersion() < clusterversion.Fourth {
+			delay = retryInterval
+			continue
+		}
+		// A person who stays denied is checked less and less often.
+		delay = min(max(2*delay, retryInterval), mergeCheckTimeout)
+		stepCtx, cancel := context.WithTimeout(ctx, mergeCheckTimeout)
+		// The next iteration continues after an error.
+		isFinished, _ := protocol.MigratePriorSpend(stepCtx, id.GetIndex())
+		if cancel(); isFinished {
+			return
+		}
+	}
+}

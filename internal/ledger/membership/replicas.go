@@ -75,6 +75,8 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.assignLedgerID) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.suspendUnconfirmedMerges) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.bindMergedCeilings) })
+	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
+		running.Go(func() { manager.runWhileLeading(ctx, id, manager.migratePriorSpend) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() {
 			settlement.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger, ReadClock: manager.ReadClock}.Run(ctx)

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -42,7 +43,13 @@ func (service *Service) ListHospitalBudgets(
 		kept := &pomonav1.KeptBudget{DuplicateIndex: response.PatientIndexes[position]}
 		response.KeptBudgets = append(response.KeptBudgets, kept)
 		group.Go(func() error {
-			return service.readKeptBudget(ctx, result.ForwardedDigests[number*patient.DigestSize:][:patient.DigestSize], kept)
+			balance, err := service.readKeptBalance(ctx, result.ForwardedDigests[number*patient.DigestSize:][:patient.DigestSize])
+			kept.KeptIndex, kept.PolicyId, kept.RemainingUnits = balance.GetPatientIndex(), balance.GetPolicy().GetId(), balance.GetRemainingUnits()
+			kept.HeldUnits = budget.ComputeSuspendedUnits(balance)
+			for _, hold := range balance.GetHolds() {
+				kept.HeldUnits += hold.HeldUnits
+			}
+			return err
 		})
 	}
 	return response, group.Wait()
@@ -50,24 +57,17 @@ func (service *Service) ListHospitalBudgets(
 
 const parallelKeptReadCount = 32
 
-// readKeptBudget fills kept from the token with digest or, if a later merge has made that a duplicate, from its kept token.
-func (service *Service) readKeptBudget(ctx context.Context, digest []byte, kept *pomonav1.KeptBudget) error {
+// readKeptBalance reads the token with digest or, if a later merge has made that a duplicate, its kept token.
+func (service *Service) readKeptBalance(ctx context.Context, digest []byte) (*statev1.Balance, error) {
 	for {
 		query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: &statev1.GetBalance{TokenDigest: digest}}}
 		result, err := service.router.QueryShard(ctx, patient.Digest(digest).GetShard(service.layout.ShardCount), query)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		balance := result.GetBalance()
-		if digest = balance.GetMerge().GetKeptDigest(); len(digest) > 0 {
-			continue
+		if digest = result.GetBalance().GetMerge().GetKeptDigest(); len(digest) == 0 {
+			return result.GetBalance(), nil
 		}
-		kept.KeptIndex, kept.PolicyId, kept.RemainingUnits = balance.GetPatientIndex(), balance.GetPolicy().GetId(), balance.GetRemainingUnits()
-		kept.HeldUnits = budget.ComputeSuspendedUnits(balance)
-		for _, hold := range balance.GetHolds() {
-			kept.HeldUnits += hold.HeldUnits
-		}
-		return nil
 	}
 }
 
@@ -109,13 +109,19 @@ func (service *Service) addKeptIndexes(ctx context.Context, result *statev1.Shar
 	response := result.GetPatientPolicies()
 	for number, position := range result.ForwardedPositions {
 		group.Go(func() error {
-			kept := &pomonav1.KeptBudget{}
-			if service.readKeptBudget(ctx, result.ForwardedDigests[number*patient.DigestSize:][:patient.DigestSize], kept) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				response.DuplicateIndexes = append(response.DuplicateIndexes, response.PatientIndexes[position])
-				response.KeptIndexes = append(response.KeptIndexes, kept.KeptIndex)
+			kept, err := service.readKeptBalance(ctx, result.ForwardedDigests[number*patient.DigestSize:][:patient.DigestSize])
+			if err != nil {
+				return err
 			}
+			overlapUnits := kept.GetMerge().GetOverlapUnits()
+			if !kept.GetMerge().GetFinished() {
+				overlapUnits = math.MaxUint64
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			response.DuplicateIndexes = append(response.DuplicateIndexes, response.PatientIndexes[position])
+			response.KeptIndexes = append(response.KeptIndexes, kept.GetPatientIndex())
+			response.OverlapUnits = append(response.OverlapUnits, overlapUnits)
 			return nil
 		})
 	}

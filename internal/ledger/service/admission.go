@@ -72,6 +72,7 @@ var classesByMethod = map[string]methodClass{
 	"MergePatients":    {priority: admission.PriorityFinishing, extraCost: 2 * statementCost},
 
 	"EnrollPatients":        {priority: admission.PriorityBulk},
+	"ListPriorSpendReviews": {priority: admission.PriorityBulk, extraCost: scanCost},
 	"ListBudgets":           {priority: admission.PriorityBulk, extraCost: scanCost},
 	"ListHospitalBudgets":   {priority: admission.PriorityBulk, extraCost: scanCost},
 	"GetAllowanceHistogram": {priority: admission.PriorityBulk, extraCost: scanCost},

@@ -7,6 +7,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -66,7 +67,7 @@ func (service *Service) EnrollPatients(
 		)
 	}
 	tokens, err := parseTokens("tokens", request.Tokens)
-	if err = cmp.Or(err, service.checkHospital(hospitalName)); err != nil {
+	if err = cmp.Or(err, service.checkHospital(hospitalName), checkSpendID(request)); err != nil {
 		return nil, err
 	}
 	if count := len(request.PriorSpendUnits); count != 0 && count != len(tokens) {
@@ -94,16 +95,10 @@ func (service *Service) EnrollPatients(
 			)
 		}
 	}
-	return service.coordinator.EnrollTokens(
-		ctx,
-		describeCaller(ctx),
-		cmp.Or(request.RequestId, rand.Uint64()),
-		hospitalName,
-		policy,
-		tokens,
-		request.PriorSpendUnits,
-		request.GetSharesPriorSpend(),
-	)
+	return service.coordinator.EnrollTokens(ctx, coordinator.Enrollment{
+		Caller: describeCaller(ctx), RequestID: cmp.Or(request.RequestId, rand.Uint64()), Hospital: hospitalName, Policy: policy, Tokens: tokens,
+		PriorSpendUnits: request.PriorSpendUnits, SpendID: request.SpendId, SharesPriorSpend: request.GetSharesPriorSpend(),
+	})
 }
 
 // ResolvePatients implements LedgerService.

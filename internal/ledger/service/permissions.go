@@ -53,6 +53,10 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServiceWithdrawPatientsProcedure: {operator, hospital},
 		pomonav1connect.LedgerServiceMergePatientsProcedure:    {operator},
 
+		pomonav1connect.LedgerServiceGetPriorSpendProcedure:         {operator, auditor},
+		pomonav1connect.LedgerServiceCorrectPriorSpendProcedure:     {operator},
+		pomonav1connect.LedgerServiceListPriorSpendReviewsProcedure: {operator, auditor},
+
 		pomonav1connect.LedgerServiceGetAllowanceHistogramProcedure: {operator, auditor},
 
 		pomonav1connect.LedgerServiceReserveBudgetProcedure:     {operator, hospital},

@@ -36,8 +36,9 @@ type mockLedger struct {
 	charges   sync.Map
 	callCount atomic.Int64
 	// listedCount is the number of patients in all GetPatientPolicies requests.
-	listedCount atomic.Int64
-	merge       atomic.Pointer[mockMerge]
+	listedCount  atomic.Int64
+	merge        atomic.Pointer[mockMerge]
+	overlapUnits atomic.Uint64
 }
 
 type mockMerge struct {
@@ -75,6 +76,7 @@ func (ledger *mockLedger) GetPatientPolicies(
 	response := &pomonav1.GetPatientPoliciesResponse{PatientIndexes: indexes, PolicyIds: make([]byte, len(indexes))}
 	if merge := ledger.merge.Load(); merge != nil && patients.Contains(merge.duplicate) {
 		response.DuplicateIndexes, response.KeptIndexes = []patient.Index{merge.duplicate}, []patient.Index{merge.kept}
+		response.OverlapUnits = []uint64{ledger.overlapUnits.Load()}
 	} else if merge != nil && len(indexes) == 0 && patient.GetShard(merge.duplicate) == request.Shard {
 		response.EnrolledDuplicateIndexes, response.TokenCounts = []patient.Index{merge.duplicate}, []byte{merge.tokenCount}
 	}

@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -119,7 +120,7 @@ func (account *Account) pollShard(ctx context.Context, shard uint32) error {
 		err := account.recordMerges(response)
 		if err == nil {
 			// The response omits a duplicate whose kept token's shard is down, so the next poll repeats it.
-			account.merges.markRead(response.GetDuplicateIndexes(), tokenCounts)
+			account.merges.markRead(response, tokenCounts)
 		}
 		return err
 	})
@@ -139,12 +140,15 @@ func (poller *mergePoller) selectUnread(listing *pomonav1.GetPatientPoliciesResp
 	return unread
 }
 
-func (poller *mergePoller) markRead(duplicates []patient.Index, tokenCounts map[patient.Index]uint8) {
+// markRead omits the duplicates without a bounded overlap, which changes when their merge finishes or is repeated.
+func (poller *mergePoller) markRead(response *pomonav1.GetPatientPoliciesResponse, tokenCounts map[patient.Index]uint8) {
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
 	expiryTime := time.Now().Add(mergeQueryInterval)
-	for _, index := range duplicates {
-		poller.reads[index] = keptTokenRead{tokenCounts[index], expiryTime}
+	for position, index := range response.GetDuplicateIndexes() {
+		if position >= len(response.OverlapUnits) || response.OverlapUnits[position] != math.MaxUint64 {
+			poller.reads[index] = keptTokenRead{tokenCounts[index], expiryTime}
+		}
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 )
 
 // As in the ledger, a merge is final: the duplicate is never selected again, and the kept token bears the spend of both.
+// A release that had both tokens cost more than their two charges. Only the ledger knows that overlap, so the account
+// takes it from there.
 
 func (state *state) applyMerges(record *statev1.AccountRecord) error {
 	if len(record.KeptIndexes) != len(record.DuplicateIndexes) {
@@ -19,6 +21,9 @@ func (state *state) applyMerges(record *statev1.AccountRecord) error {
 	}
 	for position, duplicate := range record.DuplicateIndexes {
 		state.keptIndexes[duplicate] = record.KeptIndexes[position]
+		if position < len(record.OverlapUnits) {
+			state.overlapUnits[duplicate] = record.OverlapUnits[position]
+		}
 	}
 	return nil
 }
@@ -27,9 +32,16 @@ func (state *state) applyMerges(record *statev1.AccountRecord) error {
 func (state *state) addNewMerges(record *statev1.AccountRecord, response *pomonav1.GetPatientPoliciesResponse) {
 	duplicates, keptIndexes := response.GetDuplicateIndexes(), response.GetKeptIndexes()
 	for position := range min(len(duplicates), len(keptIndexes)) {
-		if recorded, found := state.keptIndexes[duplicates[position]]; !found || recorded != keptIndexes[position] {
-			record.DuplicateIndexes = append(record.DuplicateIndexes, duplicates[position])
+		duplicate := duplicates[position]
+		// A ledger node of version 3 states no overlap.
+		overlapUnits := state.overlapUnits[duplicate]
+		if position < len(response.OverlapUnits) {
+			overlapUnits = response.OverlapUnits[position]
+		}
+		if recorded, found := state.keptIndexes[duplicate]; !found || recorded != keptIndexes[position] || overlapUnits != state.overlapUnits[duplicate] {
+			record.DuplicateIndexes = append(record.DuplicateIndexes, duplicate)
 			record.KeptIndexes = append(record.KeptIndexes, keptIndexes[position])
+			record.OverlapUnits = append(record.OverlapUnits, overlapUnits)
 		}
 	}
 }
@@ -57,10 +69,12 @@ func (state *state) findPersonEntries(keptIndex patient.Index, duplicates []*ent
 	return sorted[0], sorted[1:]
 }
 
-// combineEntries returns kept with the spend and the holds of duplicates. A cost at one order bounds that at a lower
-// order. Without such a bound it returns false.
+// combineEntries returns kept with the spend and the holds of duplicates, and their overlap. A cost at one order bounds that
+// at a lower order. Without such a bound it returns false.
 func (state *state) combineEntries(kept entry, duplicates []*entry) (combined entry, isBounded bool) {
+	overlapUnits := state.overlapUnits[kept.index]
 	for _, duplicate := range duplicates {
+		overlapUnits = max(overlapUnits, state.overlapUnits[duplicate.index])
 		if state.policies[duplicate.policyID].Order < state.policies[kept.policyID].Order &&
 			(duplicate.settled.MaxUnits > 0 || duplicate.heldUnits > 0) {
 			return entry{}, false
@@ -68,5 +82,6 @@ func (state *state) combineEntries(kept entry, duplicates []*entry) (combined en
 		kept.settled.addSpend(duplicate.settled)
 		kept.heldUnits = addUnits(kept.heldUnits, duplicate.heldUnits)
 	}
+	kept.settled.addSpend(Spend{MaxUnits: overlapUnits, WorstCaseUnits: overlapUnits})
 	return kept, true
 }

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -136,5 +137,33 @@ func TestMergeDuringTheJoinKeepsCapacityOfDuplicate(t *testing.T) {
 	admission := Admission{Patients: []patient.Index{2}, MaxNoiseMultiplier: testNoiseMultiplier}
 	if hold := testutil.Must(account.HoldAllowance(attempt, admission)); len(hold.Patients) != 0 {
 		t.Errorf("patients are %v, expected none, because another study holds the duplicate's capacity", hold.Patients)
+	}
+}
+
+// Two tokens in one sum cost four times one. The account counts two, and the ledger states the rest once the merge is finished.
+func TestAccountCountsReleaseThatHadBothTokens(t *testing.T) {
+	for capacityUnits, expectedCount := range map[uint64]int{4 * worstCaseUnits: 0, 5 * worstCaseUnits: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger := newMockLedger(capacityUnits)
+			options := makeOptions(t, ledger)
+			account := openAccount(t, options)
+			joinAttempt(t, account, makeAttempt("study", 1, 1, nil), 1, 2)
+			ledger.overlapUnits.Store(math.MaxUint64)
+			ledger.setMerge(2, 1)
+			time.Sleep(time.Minute)
+			attempt := makeAttempt("study", 2, 1, makeCommit(1, worstCaseUnits))
+			if selected := testutil.Must(account.SelectPatients(t.Context(), attempt, []patient.Index{1})); len(selected) != 0 {
+				t.Errorf("capacityUnits %d: patients are %v during the merge, expected none", capacityUnits, selected)
+			}
+			ledger.overlapUnits.Store(2 * worstCaseUnits)
+			time.Sleep(time.Minute)
+			compactAccount(t, account)
+			if overlapUnits := testutil.Must(readState(options.Path)).overlapUnits[2]; overlapUnits != 2*worstCaseUnits {
+				t.Errorf("the stored overlap is %d, expected %d", overlapUnits, 2*worstCaseUnits)
+			}
+			if hold := joinAttempt(t, account, attempt, 1); len(hold.Patients) != expectedCount {
+				t.Errorf("capacityUnits %d: patients are %v, expected %d", capacityUnits, hold.Patients, expectedCount)
+			}
+		})
 	}
 }

@@ -72,7 +72,9 @@ type state struct {
 	// indexesByToken has the latest index of each token digest.
 	indexesByToken map[uint64]patient.Index
 	// keptIndexes has the kept token of each duplicate of a merge.
-	keptIndexes     map[patient.Index]patient.Index
+	keptIndexes map[patient.Index]patient.Index
+	// overlapUnits has, for each duplicate, the ledger's extra cost of the releases that had several of its person's tokens.
+	overlapUnits    map[patient.Index]uint64
 	ledgerPolicyIDs []byte
 	generation      uint64
 	// hasMovedSpend requires a snapshot, in which an agent that ignores token_digests also finds the moved spend.
@@ -82,7 +84,10 @@ type state struct {
 }
 
 func newState() *state {
-	return &state{uploads: map[uint64]*pendingUpload{}, indexesByToken: map[uint64]patient.Index{}, keptIndexes: map[patient.Index]patient.Index{}}
+	return &state{
+		uploads: map[uint64]*pendingUpload{}, indexesByToken: map[uint64]patient.Index{},
+		keptIndexes: map[patient.Index]patient.Index{}, overlapUnits: map[patient.Index]uint64{},
+	}
 }
 
 // applyRecord retains parts of record. After an error, the caller must discard the state.
@@ -212,6 +217,7 @@ func (state *state) buildSnapshot() *statev1.AccountRecord {
 	}
 	for duplicate, kept := range state.keptIndexes {
 		snapshot.DuplicateIndexes, snapshot.KeptIndexes = append(snapshot.DuplicateIndexes, duplicate), append(snapshot.KeptIndexes, kept)
+		snapshot.OverlapUnits = append(snapshot.OverlapUnits, state.overlapUnits[duplicate])
 	}
 	snapshot.Uploads, snapshot.LedgerPolicyIds = state.listUploads(), state.ledgerPolicyIDs
 	return snapshot

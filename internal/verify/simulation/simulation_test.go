@@ -161,7 +161,8 @@ func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 func TestMergesKeepOneAllowanceUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeMergeConfig, `
 		merge/acknowledged merge/waited merge/refused merge/token_count_2 merge/token_count_3 merge/overspend
-		merge/charged_afterwards merge/withdrawal_copied merge/withdrawal_forwarded client_fault/coordinator_crash`)
+		merge/charged_afterwards merge/withdrawal_copied merge/withdrawal_forwarded client_fault/coordinator_crash
+		prior_spend/acknowledged prior_spend/forwarded prior_spend/absorbed prior_spend/corrected`)
 }
 
 func TestSeedDeterminesRun(t *testing.T) {

@@ -51,6 +51,8 @@ type AccountRecord struct {
 	// Duplicates of merges, and the kept token of each.
 	DuplicateIndexes []uint32 `protobuf:"fixed32,14,rep,packed,name=duplicate_indexes,json=duplicateIndexes,proto3" json:"duplicate_indexes,omitempty"`
 	KeptIndexes      []uint32 `protobuf:"fixed32,15,rep,packed,name=kept_indexes,json=keptIndexes,proto3" json:"kept_indexes,omitempty"`
+	// Empty, or GetPatientPoliciesResponse.overlap_units for each duplicate.
+	OverlapUnits []uint64 `protobuf:"varint,17,rep,packed,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
 	// If set, it replaces the earlier value. By the account's policy ID: that of
 	// a policy with the same order in the ledger, which a restore can reassign.
 	// Beyond its length, the two are equal.
@@ -190,6 +192,13 @@ func (x *AccountRecord) GetDuplicateIndexes() []uint32 {
 func (x *AccountRecord) GetKeptIndexes() []uint32 {
 	if x != nil {
 		return x.KeptIndexes
+	}
+	return nil
+}
+
+func (x *AccountRecord) GetOverlapUnits() []uint64 {
+	if x != nil {
+		return x.OverlapUnits
 	}
 	return nil
 }
@@ -402,7 +411,7 @@ var File_pomona_state_v1_account_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/account.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\"\x9f\x05\n" +
+	"\x1dpomona/state/v1/account.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\"\xc4\x05\n" +
 	"\rAccountRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x12'\n" +
@@ -422,7 +431,8 @@ const file_pomona_state_v1_account_proto_rawDesc = "" +
 	"\rtoken_indexes\x18\f \x03(\aR\ftokenIndexes\x12'\n" +
 	"\x0fretired_indexes\x18\r \x03(\aR\x0eretiredIndexes\x12+\n" +
 	"\x11duplicate_indexes\x18\x0e \x03(\aR\x10duplicateIndexes\x12!\n" +
-	"\fkept_indexes\x18\x0f \x03(\aR\vkeptIndexes\x12*\n" +
+	"\fkept_indexes\x18\x0f \x03(\aR\vkeptIndexes\x12#\n" +
+	"\roverlap_units\x18\x11 \x03(\x04R\foverlapUnits\x12*\n" +
 	"\x11ledger_policy_ids\x18\x10 \x01(\fR\x0fledgerPolicyIds\"\xee\x02\n" +
 	"\rPendingUpload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +

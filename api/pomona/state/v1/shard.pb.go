@@ -22,6 +22,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// SpendOrigin determines which fields form the ID of a SpendEntry.
+type SpendOrigin int32
+
+const (
+	// An import without a spend ID. The ID is hospital and patient_index.
+	SpendOrigin_SPEND_ORIGIN_UNSPECIFIED SpendOrigin = 0
+	// An import with one. The ID is spend_id.
+	SpendOrigin_SPEND_ORIGIN_SPEND_ID SpendOrigin = 1
+	// The others are migrated values whose ID was not stored.
+	// A value of version 1. The ID is patient_index.
+	SpendOrigin_SPEND_ORIGIN_FIRST_VERSION SpendOrigin = 2
+	// The total that a restore of version 2 kept. The ID is patient_index.
+	SpendOrigin_SPEND_ORIGIN_RESTORED SpendOrigin = 3
+	// A value that version 3 stored for a merged person, without the token that it
+	// named. The ID is hospital and the patient_index of the token that had it.
+	SpendOrigin_SPEND_ORIGIN_UNMATCHED SpendOrigin = 4
+)
+
+// Enum value maps for SpendOrigin.
+var (
+	SpendOrigin_name = map[int32]string{
+		0: "SPEND_ORIGIN_UNSPECIFIED",
+		1: "SPEND_ORIGIN_SPEND_ID",
+		2: "SPEND_ORIGIN_FIRST_VERSION",
+		3: "SPEND_ORIGIN_RESTORED",
+		4: "SPEND_ORIGIN_UNMATCHED",
+	}
+	SpendOrigin_value = map[string]int32{
+		"SPEND_ORIGIN_UNSPECIFIED":   0,
+		"SPEND_ORIGIN_SPEND_ID":      1,
+		"SPEND_ORIGIN_FIRST_VERSION": 2,
+		"SPEND_ORIGIN_RESTORED":      3,
+		"SPEND_ORIGIN_UNMATCHED":     4,
+	}
+)
+
+func (x SpendOrigin) Enum() *SpendOrigin {
+	p := new(SpendOrigin)
+	*p = x
+	return p
+}
+
+func (x SpendOrigin) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SpendOrigin) Descriptor() protoreflect.EnumDescriptor {
+	return file_pomona_state_v1_shard_proto_enumTypes[0].Descriptor()
+}
+
+func (SpendOrigin) Type() protoreflect.EnumType {
+	return &file_pomona_state_v1_shard_proto_enumTypes[0]
+}
+
+func (x SpendOrigin) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SpendOrigin.Descriptor instead.
+func (SpendOrigin) EnumDescriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{0}
+}
+
 type ShardCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -35,6 +98,8 @@ type ShardCommand struct {
 	//	*ShardCommand_WithdrawPatients
 	//	*ShardCommand_DeclarePriorSpend
 	//	*ShardCommand_RestoreShard
+	//	*ShardCommand_CorrectPriorSpend
+	//	*ShardCommand_MigratePriorSpend
 	Operation     isShardCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -158,6 +223,24 @@ func (x *ShardCommand) GetRestoreShard() *RestoreShard {
 	return nil
 }
 
+func (x *ShardCommand) GetCorrectPriorSpend() *CorrectPriorSpend {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_CorrectPriorSpend); ok {
+			return x.CorrectPriorSpend
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetMigratePriorSpend() *MigratePriorSpend {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_MigratePriorSpend); ok {
+			return x.MigratePriorSpend
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Operation interface {
 	isShardCommand_Operation()
 }
@@ -198,6 +281,14 @@ type ShardCommand_RestoreShard struct {
 	RestoreShard *RestoreShard `protobuf:"bytes,70,opt,name=restore_shard,json=restoreShard,proto3,oneof"`
 }
 
+type ShardCommand_CorrectPriorSpend struct {
+	CorrectPriorSpend *CorrectPriorSpend `protobuf:"bytes,53,opt,name=correct_prior_spend,json=correctPriorSpend,proto3,oneof"`
+}
+
+type ShardCommand_MigratePriorSpend struct {
+	MigratePriorSpend *MigratePriorSpend `protobuf:"bytes,54,opt,name=migrate_prior_spend,json=migratePriorSpend,proto3,oneof"`
+}
+
 func (*ShardCommand_Enroll) isShardCommand_Operation() {}
 
 func (*ShardCommand_WithdrawConsent) isShardCommand_Operation() {}
@@ -216,6 +307,10 @@ func (*ShardCommand_DeclarePriorSpend) isShardCommand_Operation() {}
 
 func (*ShardCommand_RestoreShard) isShardCommand_Operation() {}
 
+func (*ShardCommand_CorrectPriorSpend) isShardCommand_Operation() {}
+
+func (*ShardCommand_MigratePriorSpend) isShardCommand_Operation() {}
+
 type ShardQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -231,6 +326,9 @@ type ShardQuery struct {
 	//	*ShardQuery_ListAccessRecords
 	//	*ShardQuery_GetHold
 	//	*ShardQuery_GetStudySpends
+	//	*ShardQuery_GetPriorSpend
+	//	*ShardQuery_ListPriorSpendReviews
+	//	*ShardQuery_GetMigrationProgress
 	Operation     isShardQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -372,6 +470,33 @@ func (x *ShardQuery) GetGetStudySpends() *GetStudySpends {
 	return nil
 }
 
+func (x *ShardQuery) GetGetPriorSpend() *ShardPatient {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_GetPriorSpend); ok {
+			return x.GetPriorSpend
+		}
+	}
+	return nil
+}
+
+func (x *ShardQuery) GetListPriorSpendReviews() *v1.ListPriorSpendReviewsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_ListPriorSpendReviews); ok {
+			return x.ListPriorSpendReviews
+		}
+	}
+	return nil
+}
+
+func (x *ShardQuery) GetGetMigrationProgress() *GetMigrationProgress {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_GetMigrationProgress); ok {
+			return x.GetMigrationProgress
+		}
+	}
+	return nil
+}
+
 type isShardQuery_Operation interface {
 	isShardQuery_Operation()
 }
@@ -421,6 +546,18 @@ type ShardQuery_GetStudySpends struct {
 	GetStudySpends *GetStudySpends `protobuf:"bytes,21,opt,name=get_study_spends,json=getStudySpends,proto3,oneof"`
 }
 
+type ShardQuery_GetPriorSpend struct {
+	GetPriorSpend *ShardPatient `protobuf:"bytes,50,opt,name=get_prior_spend,json=getPriorSpend,proto3,oneof"`
+}
+
+type ShardQuery_ListPriorSpendReviews struct {
+	ListPriorSpendReviews *v1.ListPriorSpendReviewsRequest `protobuf:"bytes,51,opt,name=list_prior_spend_reviews,json=listPriorSpendReviews,proto3,oneof"`
+}
+
+type ShardQuery_GetMigrationProgress struct {
+	GetMigrationProgress *GetMigrationProgress `protobuf:"bytes,52,opt,name=get_migration_progress,json=getMigrationProgress,proto3,oneof"`
+}
+
 func (*ShardQuery_Resolve) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetBalance) isShardQuery_Operation() {}
@@ -442,6 +579,12 @@ func (*ShardQuery_ListAccessRecords) isShardQuery_Operation() {}
 func (*ShardQuery_GetHold) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetStudySpends) isShardQuery_Operation() {}
+
+func (*ShardQuery_GetPriorSpend) isShardQuery_Operation() {}
+
+func (*ShardQuery_ListPriorSpendReviews) isShardQuery_Operation() {}
+
+func (*ShardQuery_GetMigrationProgress) isShardQuery_Operation() {}
 
 // ShardResult answers a command or a query.
 type ShardResult struct {
@@ -469,9 +612,9 @@ type ShardResult struct {
 	BaseMissing     bool                            `protobuf:"varint,21,opt,name=base_missing,json=baseMissing,proto3" json:"base_missing,omitempty"`
 	PatientPolicies *v1.GetPatientPoliciesResponse  `protobuf:"bytes,31,opt,name=patient_policies,json=patientPolicies,proto3" json:"patient_policies,omitempty"`
 	HospitalBudgets *v1.ListHospitalBudgetsResponse `protobuf:"bytes,32,opt,name=hospital_budgets,json=hospitalBudgets,proto3" json:"hospital_budgets,omitempty"`
-	// For a withdrawal or a statement read that names duplicates: the digests of
-	// their kept tokens, concatenated. For a declaration of prior spend: those of
-	// the kept tokens whose merge must read its duplicates again.
+	// For a withdrawal, a correction or a read that names duplicates: the digests of
+	// their kept tokens, concatenated. For a declaration of prior spend at version 3:
+	// those of the kept tokens whose merge must read its duplicates again.
 	KeptDigests []byte `protobuf:"bytes,50,opt,name=kept_digests,json=keptDigests,proto3" json:"kept_digests,omitempty"`
 	// For WithdrawPatients.
 	UnknownPositions []uint32 `protobuf:"varint,51,rep,packed,name=unknown_positions,json=unknownPositions,proto3" json:"unknown_positions,omitempty"`
@@ -479,8 +622,14 @@ type ShardResult struct {
 	// of each one's kept token, for which the caller must declare the value instead.
 	ForwardedPositions []uint32 `protobuf:"varint,52,rep,packed,name=forwarded_positions,json=forwardedPositions,proto3" json:"forwarded_positions,omitempty"`
 	ForwardedDigests   []byte   `protobuf:"bytes,53,opt,name=forwarded_digests,json=forwardedDigests,proto3" json:"forwarded_digests,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From version 4: DeclarePriorSpend.named_indexes for each of forwarded_positions.
+	ForwardedNamedIndexes []uint32                          `protobuf:"varint,54,rep,packed,name=forwarded_named_indexes,json=forwardedNamedIndexes,proto3" json:"forwarded_named_indexes,omitempty"`
+	PriorSpend            *v1.PersonPriorSpend              `protobuf:"bytes,55,opt,name=prior_spend,json=priorSpend,proto3" json:"prior_spend,omitempty"`
+	PriorSpendReviews     *v1.ListPriorSpendReviewsResponse `protobuf:"bytes,56,opt,name=prior_spend_reviews,json=priorSpendReviews,proto3" json:"prior_spend_reviews,omitempty"`
+	// For MigratePriorSpend and GetMigrationProgress.
+	MigrationProgress *MigrationProgress `protobuf:"bytes,57,opt,name=migration_progress,json=migrationProgress,proto3" json:"migration_progress,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardResult) Reset() {
@@ -646,6 +795,34 @@ func (x *ShardResult) GetForwardedDigests() []byte {
 	return nil
 }
 
+func (x *ShardResult) GetForwardedNamedIndexes() []uint32 {
+	if x != nil {
+		return x.ForwardedNamedIndexes
+	}
+	return nil
+}
+
+func (x *ShardResult) GetPriorSpend() *v1.PersonPriorSpend {
+	if x != nil {
+		return x.PriorSpend
+	}
+	return nil
+}
+
+func (x *ShardResult) GetPriorSpendReviews() *v1.ListPriorSpendReviewsResponse {
+	if x != nil {
+		return x.PriorSpendReviews
+	}
+	return nil
+}
+
+func (x *ShardResult) GetMigrationProgress() *MigrationProgress {
+	if x != nil {
+		return x.MigrationProgress
+	}
+	return nil
+}
+
 type Enroll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty adds the patients to no hospital.
@@ -660,7 +837,8 @@ type Enroll struct {
 	// it, a differing value is only reported as a conflict.
 	MergesPriorSpend bool `protobuf:"varint,10,opt,name=merges_prior_spend,json=mergesPriorSpend,proto3" json:"merges_prior_spend,omitempty"`
 	// See EnrollPatientsRequest.shares_prior_spend.
-	SharesPriorSpend bool `protobuf:"varint,11,opt,name=shares_prior_spend,json=sharesPriorSpend,proto3" json:"shares_prior_spend,omitempty"`
+	SharesPriorSpend bool   `protobuf:"varint,11,opt,name=shares_prior_spend,json=sharesPriorSpend,proto3" json:"shares_prior_spend,omitempty"`
+	SpendId          string `protobuf:"bytes,12,opt,name=spend_id,json=spendId,proto3" json:"spend_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -749,6 +927,13 @@ func (x *Enroll) GetSharesPriorSpend() bool {
 		return x.SharesPriorSpend
 	}
 	return false
+}
+
+func (x *Enroll) GetSpendId() string {
+	if x != nil {
+		return x.SpendId
+	}
+	return ""
 }
 
 type WithdrawConsent struct {
@@ -1444,10 +1629,12 @@ type Balance struct {
 	Merge *MergeState `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
 	// The total that hospitals declared for this token and the duplicates in
 	// merge, or 2^64 - 1 if unbounded.
-	DeclaredPriorSpendUnits uint64           `protobuf:"varint,51,opt,name=declared_prior_spend_units,json=declaredPriorSpendUnits,proto3" json:"declared_prior_spend_units,omitempty"`
-	ChargedPriorSpendUnits  uint64           `protobuf:"varint,52,opt,name=charged_prior_spend_units,json=chargedPriorSpendUnits,proto3" json:"charged_prior_spend_units,omitempty"`
-	PriorSpend              *TokenPriorSpend `protobuf:"bytes,53,opt,name=prior_spend,json=priorSpend,proto3" json:"prior_spend,omitempty"`
-	// The total of merge.duplicates.
+	DeclaredPriorSpendUnits uint64 `protobuf:"varint,51,opt,name=declared_prior_spend_units,json=declaredPriorSpendUnits,proto3" json:"declared_prior_spend_units,omitempty"`
+	ChargedPriorSpendUnits  uint64 `protobuf:"varint,52,opt,name=charged_prior_spend_units,json=chargedPriorSpendUnits,proto3" json:"charged_prior_spend_units,omitempty"`
+	// Exactly one of prior_spend and spend_entries is set, as in PriorSpendRecord.
+	PriorSpend   *TokenPriorSpend `protobuf:"bytes,53,opt,name=prior_spend,json=priorSpend,proto3" json:"prior_spend,omitempty"`
+	SpendEntries *SpendEntrySet   `protobuf:"bytes,56,opt,name=spend_entries,json=spendEntries,proto3" json:"spend_entries,omitempty"`
+	// The part of declared_prior_spend_units that was stated for the duplicates.
 	DuplicatePriorSpendUnits uint64         `protobuf:"varint,54,opt,name=duplicate_prior_spend_units,json=duplicatePriorSpendUnits,proto3" json:"duplicate_prior_spend_units,omitempty"`
 	OverlapSearch            *OverlapSearch `protobuf:"bytes,55,opt,name=overlap_search,json=overlapSearch,proto3" json:"overlap_search,omitempty"`
 	unknownFields            protoimpl.UnknownFields
@@ -1571,6 +1758,13 @@ func (x *Balance) GetChargedPriorSpendUnits() uint64 {
 func (x *Balance) GetPriorSpend() *TokenPriorSpend {
 	if x != nil {
 		return x.PriorSpend
+	}
+	return nil
+}
+
+func (x *Balance) GetSpendEntries() *SpendEntrySet {
+	if x != nil {
+		return x.SpendEntries
 	}
 	return nil
 }
@@ -1806,8 +2000,14 @@ type ShardRecord struct {
 	// spend is not charged in full.
 	ItemizedPatientSet []byte `protobuf:"bytes,10,opt,name=itemized_patient_set,json=itemizedPatientSet,proto3" json:"itemized_patient_set,omitempty"`
 	ExcessPatientSet   []byte `protobuf:"bytes,11,opt,name=excess_patient_set,json=excessPatientSet,proto3" json:"excess_patient_set,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The prior spend of the slots below this has the format of version 4. It is 2^24
+	// once the migration has converted every slot.
+	MigratedSlotCount uint32 `protobuf:"varint,12,opt,name=migrated_slot_count,json=migratedSlotCount,proto3" json:"migrated_slot_count,omitempty"`
+	// The persons that ListPriorSpendReviews lists, by cause. The sets are disjoint.
+	UnboundedPatientSet []byte `protobuf:"bytes,13,opt,name=unbounded_patient_set,json=unboundedPatientSet,proto3" json:"unbounded_patient_set,omitempty"`
+	MayRepeatPatientSet []byte `protobuf:"bytes,14,opt,name=may_repeat_patient_set,json=mayRepeatPatientSet,proto3" json:"may_repeat_patient_set,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -1885,6 +2085,27 @@ func (x *ShardRecord) GetItemizedPatientSet() []byte {
 func (x *ShardRecord) GetExcessPatientSet() []byte {
 	if x != nil {
 		return x.ExcessPatientSet
+	}
+	return nil
+}
+
+func (x *ShardRecord) GetMigratedSlotCount() uint32 {
+	if x != nil {
+		return x.MigratedSlotCount
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetUnboundedPatientSet() []byte {
+	if x != nil {
+		return x.UnboundedPatientSet
+	}
+	return nil
+}
+
+func (x *ShardRecord) GetMayRepeatPatientSet() []byte {
+	if x != nil {
+		return x.MayRepeatPatientSet
 	}
 	return nil
 }
@@ -2323,9 +2544,12 @@ func (x *RecentChargeRecord) GetPatientSet() []byte {
 	return nil
 }
 
-// PriorSpendRecord is what each hospital has declared as one patient's prior spend.
+// PriorSpendRecord is one token's prior spend and its part in a merge.
 type PriorSpendRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The format of version 4. If it is set, declarations, unattributed_units,
+	// prior_spend, values_after_merge and merge.duplicates are not.
+	SpendEntries *SpendEntrySet `protobuf:"bytes,7,opt,name=spend_entries,json=spendEntries,proto3" json:"spend_entries,omitempty"`
 	// The format of version 2, as is unattributed_units.
 	Declarations []*PriorSpendDeclaration `protobuf:"bytes,1,rep,name=declarations,proto3" json:"declarations,omitempty"`
 	// The value of an enrollment without merges_prior_spend, or zero.
@@ -2371,6 +2595,13 @@ func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PriorSpendRecord.ProtoReflect.Descriptor instead.
 func (*PriorSpendRecord) Descriptor() ([]byte, []int) {
 	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *PriorSpendRecord) GetSpendEntries() *SpendEntrySet {
+	if x != nil {
+		return x.SpendEntries
+	}
+	return nil
 }
 
 func (x *PriorSpendRecord) GetDeclarations() []*PriorSpendDeclaration {
@@ -2422,7 +2653,518 @@ func (x *PriorSpendRecord) GetMerge() *MergeState {
 	return nil
 }
 
-// TokenPriorSpend is the prior spend that was declared for one token.
+// SpendEntrySet is the prior spend of a token and of the duplicates that it has absorbed.
+type SpendEntrySet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of ID.
+	Entries []*SpendEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The Rényi order of the token's policy.
+	Order uint32 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	// The set has the entries of this many tokens, which are consecutive in the
+	// catalog's PersonRecord and start with this one. At least 1.
+	TokenCount    uint32 `protobuf:"varint,3,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpendEntrySet) Reset() {
+	*x = SpendEntrySet{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpendEntrySet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpendEntrySet) ProtoMessage() {}
+
+func (x *SpendEntrySet) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpendEntrySet.ProtoReflect.Descriptor instead.
+func (*SpendEntrySet) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SpendEntrySet) GetEntries() []*SpendEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *SpendEntrySet) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *SpendEntrySet) GetTokenCount() uint32 {
+	if x != nil {
+		return x.TokenCount
+	}
+	return 0
+}
+
+// SpendEntry is one spend outside the ledger. See pomona.v1.PriorSpendEntry.
+type SpendEntry struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Origin SpendOrigin            `protobuf:"varint,1,opt,name=origin,proto3,enum=pomona.state.v1.SpendOrigin" json:"origin,omitempty"`
+	// Empty for the operator.
+	Hospital     string `protobuf:"bytes,2,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	PatientIndex uint32 `protobuf:"varint,3,opt,name=patient_index,json=patientIndex,proto3" json:"patient_index,omitempty"`
+	SpendId      string `protobuf:"bytes,4,opt,name=spend_id,json=spendId,proto3" json:"spend_id,omitempty"`
+	// In descending order of units and ascending order of Rényi order, so none
+	// implies another. Empty if the entry is void.
+	Values []*SpendValue `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty"`
+	// For a value of version 1: the hospitals that may have stated it.
+	SourceHospitals []string `protobuf:"bytes,6,rep,name=source_hospitals,json=sourceHospitals,proto3" json:"source_hospitals,omitempty"`
+	// The entry may restate another, and no correction has followed it.
+	MayRepeat bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// Sorted.
+	ReplacedUnits []uint64 `protobuf:"varint,8,rep,packed,name=replaced_units,json=replacedUnits,proto3" json:"replaced_units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpendEntry) Reset() {
+	*x = SpendEntry{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpendEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpendEntry) ProtoMessage() {}
+
+func (x *SpendEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpendEntry.ProtoReflect.Descriptor instead.
+func (*SpendEntry) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SpendEntry) GetOrigin() SpendOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return SpendOrigin_SPEND_ORIGIN_UNSPECIFIED
+}
+
+func (x *SpendEntry) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *SpendEntry) GetPatientIndex() uint32 {
+	if x != nil {
+		return x.PatientIndex
+	}
+	return 0
+}
+
+func (x *SpendEntry) GetSpendId() string {
+	if x != nil {
+		return x.SpendId
+	}
+	return ""
+}
+
+func (x *SpendEntry) GetValues() []*SpendValue {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *SpendEntry) GetSourceHospitals() []string {
+	if x != nil {
+		return x.SourceHospitals
+	}
+	return nil
+}
+
+func (x *SpendEntry) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
+	}
+	return false
+}
+
+func (x *SpendEntry) GetReplacedUnits() []uint64 {
+	if x != nil {
+		return x.ReplacedUnits
+	}
+	return nil
+}
+
+type SpendValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Units uint64                 `protobuf:"varint,1,opt,name=units,proto3" json:"units,omitempty"`
+	// The Rényi order of units, or zero if it is unknown.
+	Order uint32 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	// See EnrollPatientsRequest.shares_prior_spend.
+	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpendValue) Reset() {
+	*x = SpendValue{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpendValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpendValue) ProtoMessage() {}
+
+func (x *SpendValue) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpendValue.ProtoReflect.Descriptor instead.
+func (*SpendValue) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SpendValue) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *SpendValue) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *SpendValue) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+// ShardPatient names a token of the shard by its digest, or else by its index.
+type ShardPatient struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenDigest   []byte                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	PatientIndex  uint32                 `protobuf:"varint,2,opt,name=patient_index,json=patientIndex,proto3" json:"patient_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardPatient) Reset() {
+	*x = ShardPatient{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardPatient) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardPatient) ProtoMessage() {}
+
+func (x *ShardPatient) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardPatient.ProtoReflect.Descriptor instead.
+func (*ShardPatient) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ShardPatient) GetTokenDigest() []byte {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return nil
+}
+
+func (x *ShardPatient) GetPatientIndex() uint32 {
+	if x != nil {
+		return x.PatientIndex
+	}
+	return 0
+}
+
+// CorrectPriorSpend has the fields of pomona.v1.CorrectPriorSpendRequest.
+type CorrectPriorSpend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Patient       *ShardPatient          `protobuf:"bytes,1,opt,name=patient,proto3" json:"patient,omitempty"`
+	EntryId       string                 `protobuf:"bytes,2,opt,name=entry_id,json=entryId,proto3" json:"entry_id,omitempty"`
+	Units         uint64                 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	RequestId     uint64                 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CorrectPriorSpend) Reset() {
+	*x = CorrectPriorSpend{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorrectPriorSpend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorrectPriorSpend) ProtoMessage() {}
+
+func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorrectPriorSpend.ProtoReflect.Descriptor instead.
+func (*CorrectPriorSpend) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *CorrectPriorSpend) GetPatient() *ShardPatient {
+	if x != nil {
+		return x.Patient
+	}
+	return nil
+}
+
+func (x *CorrectPriorSpend) GetEntryId() string {
+	if x != nil {
+		return x.EntryId
+	}
+	return ""
+}
+
+func (x *CorrectPriorSpend) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *CorrectPriorSpend) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *CorrectPriorSpend) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+// MigratePriorSpend converts the prior spend of the next slots to the format of
+// version 4. Its work is bounded, and it does nothing once all are converted.
+type MigratePriorSpend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigratePriorSpend) Reset() {
+	*x = MigratePriorSpend{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigratePriorSpend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigratePriorSpend) ProtoMessage() {}
+
+func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigratePriorSpend.ProtoReflect.Descriptor instead.
+func (*MigratePriorSpend) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
+}
+
+type GetMigrationProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero, or the next_slot of the previous page.
+	FirstSlot     uint32 `protobuf:"varint,1,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMigrationProgress) Reset() {
+	*x = GetMigrationProgress{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMigrationProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMigrationProgress) ProtoMessage() {}
+
+func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMigrationProgress.ProtoReflect.Descriptor instead.
+func (*GetMigrationProgress) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *GetMigrationProgress) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+type MigrationProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slots that MigratePriorSpend has yet to convert.
+	RemainingSlotCount uint32 `protobuf:"varint,1,opt,name=remaining_slot_count,json=remainingSlotCount,proto3" json:"remaining_slot_count,omitempty"`
+	// For GetMigrationProgress: one page of the kept tokens that are denied until
+	// they absorb their duplicates' entries. Digests, concatenated.
+	AwaitingDigests []byte `protobuf:"bytes,2,opt,name=awaiting_digests,json=awaitingDigests,proto3" json:"awaiting_digests,omitempty"`
+	// Zero on the last page.
+	NextSlot      uint32 `protobuf:"varint,3,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrationProgress) Reset() {
+	*x = MigrationProgress{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationProgress) ProtoMessage() {}
+
+func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationProgress.ProtoReflect.Descriptor instead.
+func (*MigrationProgress) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *MigrationProgress) GetRemainingSlotCount() uint32 {
+	if x != nil {
+		return x.RemainingSlotCount
+	}
+	return 0
+}
+
+func (x *MigrationProgress) GetAwaitingDigests() []byte {
+	if x != nil {
+		return x.AwaitingDigests
+	}
+	return nil
+}
+
+func (x *MigrationProgress) GetNextSlot() uint32 {
+	if x != nil {
+		return x.NextSlot
+	}
+	return 0
+}
+
+// TokenPriorSpend is the prior spend that was declared for one token at version 3.
 type TokenPriorSpend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted. None implies another.
@@ -2445,7 +3187,7 @@ type TokenPriorSpend struct {
 
 func (x *TokenPriorSpend) Reset() {
 	*x = TokenPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +3199,7 @@ func (x *TokenPriorSpend) String() string {
 func (*TokenPriorSpend) ProtoMessage() {}
 
 func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +3212,7 @@ func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPriorSpend.ProtoReflect.Descriptor instead.
 func (*TokenPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TokenPriorSpend) GetValues() []*PriorSpendValue {
@@ -2533,7 +3275,7 @@ type PriorSpendValue struct {
 
 func (x *PriorSpendValue) Reset() {
 	*x = PriorSpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +3287,7 @@ func (x *PriorSpendValue) String() string {
 func (*PriorSpendValue) ProtoMessage() {}
 
 func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +3300,7 @@ func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendValue.ProtoReflect.Descriptor instead.
 func (*PriorSpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PriorSpendValue) GetHospital() string {
@@ -2606,13 +3348,16 @@ type DeclarePriorSpend struct {
 	PriorSpendUnits  []uint64               `protobuf:"varint,4,rep,packed,name=prior_spend_units,json=priorSpendUnits,proto3" json:"prior_spend_units,omitempty"`
 	RequestId        uint64                 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	SharesPriorSpend bool                   `protobuf:"varint,6,opt,name=shares_prior_spend,json=sharesPriorSpend,proto3" json:"shares_prior_spend,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	SpendId          string                 `protobuf:"bytes,7,opt,name=spend_id,json=spendId,proto3" json:"spend_id,omitempty"`
+	// From version 4: for each value, the index of the token that the Enroll named.
+	NamedIndexes  []uint32 `protobuf:"varint,8,rep,packed,name=named_indexes,json=namedIndexes,proto3" json:"named_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclarePriorSpend) Reset() {
 	*x = DeclarePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +3369,7 @@ func (x *DeclarePriorSpend) String() string {
 func (*DeclarePriorSpend) ProtoMessage() {}
 
 func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +3382,7 @@ func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePriorSpend.ProtoReflect.Descriptor instead.
 func (*DeclarePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeclarePriorSpend) GetHospital() string {
@@ -2682,6 +3427,20 @@ func (x *DeclarePriorSpend) GetSharesPriorSpend() bool {
 	return false
 }
 
+func (x *DeclarePriorSpend) GetSpendId() string {
+	if x != nil {
+		return x.SpendId
+	}
+	return ""
+}
+
+func (x *DeclarePriorSpend) GetNamedIndexes() []uint32 {
+	if x != nil {
+		return x.NamedIndexes
+	}
+	return nil
+}
+
 // OverlapSearch is the progress of a merge's search for the direct transactions
 // of a person's duplicates. The amounts depend only on the position.
 type OverlapSearch struct {
@@ -2694,14 +3453,17 @@ type OverlapSearch struct {
 	// For each duplicate, its charges in the transactions before that page.
 	FoundUnits []uint64 `protobuf:"varint,5,rep,packed,name=found_units,json=foundUnits,proto3" json:"found_units,omitempty"`
 	// The overlap of those transactions, or 2^64 - 1 if a sampled one is shared.
-	OverlapUnits  uint64 `protobuf:"varint,6,opt,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OverlapUnits uint64 `protobuf:"varint,6,opt,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
+	// From version 4. Empty, or for each duplicate the reserved costs of those
+	// transactions whose outcome a restore lost, and that had no other of the tokens.
+	UnsharedUnknownUnits []uint64 `protobuf:"varint,7,rep,packed,name=unshared_unknown_units,json=unsharedUnknownUnits,proto3" json:"unshared_unknown_units,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OverlapSearch) Reset() {
 	*x = OverlapSearch{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +3475,7 @@ func (x *OverlapSearch) String() string {
 func (*OverlapSearch) ProtoMessage() {}
 
 func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +3488,7 @@ func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapSearch.ProtoReflect.Descriptor instead.
 func (*OverlapSearch) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OverlapSearch) GetTokenCount() uint32 {
@@ -2771,6 +3533,13 @@ func (x *OverlapSearch) GetOverlapUnits() uint64 {
 	return 0
 }
 
+func (x *OverlapSearch) GetUnsharedUnknownUnits() []uint64 {
+	if x != nil {
+		return x.UnsharedUnknownUnits
+	}
+	return nil
+}
+
 type PriorSpendDeclaration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the operator.
@@ -2787,7 +3556,7 @@ type PriorSpendDeclaration struct {
 
 func (x *PriorSpendDeclaration) Reset() {
 	*x = PriorSpendDeclaration{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +3568,7 @@ func (x *PriorSpendDeclaration) String() string {
 func (*PriorSpendDeclaration) ProtoMessage() {}
 
 func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +3581,7 @@ func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
 func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PriorSpendDeclaration) GetHospital() string {
@@ -2853,7 +3622,7 @@ type GetPatientPolicies struct {
 
 func (x *GetPatientPolicies) Reset() {
 	*x = GetPatientPolicies{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3634,7 @@ func (x *GetPatientPolicies) String() string {
 func (*GetPatientPolicies) ProtoMessage() {}
 
 func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3647,7 @@ func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPatientPolicies.ProtoReflect.Descriptor instead.
 func (*GetPatientPolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetPatientPolicies) GetHospital() string {
@@ -2905,7 +3674,7 @@ type ListHospitalBudgets struct {
 
 func (x *ListHospitalBudgets) Reset() {
 	*x = ListHospitalBudgets{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3686,7 @@ func (x *ListHospitalBudgets) String() string {
 func (*ListHospitalBudgets) ProtoMessage() {}
 
 func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3699,7 @@ func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHospitalBudgets.ProtoReflect.Descriptor instead.
 func (*ListHospitalBudgets) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHospitalBudgets) GetHospital() string {
@@ -2959,8 +3728,8 @@ type MergeState struct {
 	SpendUnits    uint64 `protobuf:"varint,4,opt,name=spend_units,json=spendUnits,proto3" json:"spend_units,omitempty"`
 	OverlapUnits  uint64 `protobuf:"varint,5,opt,name=overlap_units,json=overlapUnits,proto3" json:"overlap_units,omitempty"`
 	WithheldUnits uint64 `protobuf:"varint,6,opt,name=withheld_units,json=withheldUnits,proto3" json:"withheld_units,omitempty"`
-	// From version 3: each duplicate's declarations, in the order of the catalog's
-	// PersonRecord. spend_units then has only the ledger's own charges.
+	// At version 3: each duplicate's declarations, in the order of the catalog's
+	// PersonRecord. Without them, spend_units of version 2 includes their total.
 	Duplicates    []*TokenPriorSpend `protobuf:"bytes,7,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2968,7 +3737,7 @@ type MergeState struct {
 
 func (x *MergeState) Reset() {
 	*x = MergeState{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3749,7 @@ func (x *MergeState) String() string {
 func (*MergeState) ProtoMessage() {}
 
 func (x *MergeState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3762,7 @@ func (x *MergeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
 func (*MergeState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MergeState) GetTokenCount() uint32 {
@@ -3061,13 +3830,16 @@ type UpdateMerge struct {
 	OverlapSearch  *OverlapSearch `protobuf:"bytes,7,opt,name=overlap_search,json=overlapSearch,proto3" json:"overlap_search,omitempty"`
 	// For a kept token: the policies of its duplicates, whose ceilings also bind it.
 	DuplicatePolicyIds []uint32 `protobuf:"varint,8,rep,packed,name=duplicate_policy_ids,json=duplicatePolicyIds,proto3" json:"duplicate_policy_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From version 4, for a finished state: the entries of each duplicate, in the
+	// order of the catalog's PersonRecord.
+	DuplicateEntries []*SpendEntrySet `protobuf:"bytes,9,rep,name=duplicate_entries,json=duplicateEntries,proto3" json:"duplicate_entries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdateMerge) Reset() {
 	*x = UpdateMerge{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3851,7 @@ func (x *UpdateMerge) String() string {
 func (*UpdateMerge) ProtoMessage() {}
 
 func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3864,7 @@ func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMerge.ProtoReflect.Descriptor instead.
 func (*UpdateMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UpdateMerge) GetTokenDigest() []byte {
@@ -3151,6 +3923,13 @@ func (x *UpdateMerge) GetDuplicatePolicyIds() []uint32 {
 	return nil
 }
 
+func (x *UpdateMerge) GetDuplicateEntries() []*SpendEntrySet {
+	if x != nil {
+		return x.DuplicateEntries
+	}
+	return nil
+}
+
 // WithdrawPatients withdraws each patient, at once or at enrollment.
 type WithdrawPatients struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3164,7 +3943,7 @@ type WithdrawPatients struct {
 
 func (x *WithdrawPatients) Reset() {
 	*x = WithdrawPatients{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3955,7 @@ func (x *WithdrawPatients) String() string {
 func (*WithdrawPatients) ProtoMessage() {}
 
 func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3968,7 @@ func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawPatients.ProtoReflect.Descriptor instead.
 func (*WithdrawPatients) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WithdrawPatients) GetHospital() string {
@@ -3217,7 +3996,7 @@ var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\"\x93\x05\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x1apomona/v1/priorspend.proto\"\xbf\x06\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
@@ -3227,8 +4006,10 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\fupdate_merge\x182 \x01(\v2\x1c.pomona.state.v1.UpdateMergeH\x00R\vupdateMerge\x12P\n" +
 	"\x11withdraw_patients\x183 \x01(\v2!.pomona.state.v1.WithdrawPatientsH\x00R\x10withdrawPatients\x12T\n" +
 	"\x13declare_prior_spend\x184 \x01(\v2\".pomona.state.v1.DeclarePriorSpendH\x00R\x11declarePriorSpend\x12D\n" +
-	"\rrestore_shard\x18F \x01(\v2\x1d.pomona.state.v1.RestoreShardH\x00R\frestoreShardB\v\n" +
-	"\toperation\"\xdc\x06\n" +
+	"\rrestore_shard\x18F \x01(\v2\x1d.pomona.state.v1.RestoreShardH\x00R\frestoreShard\x12T\n" +
+	"\x13correct_prior_spend\x185 \x01(\v2\".pomona.state.v1.CorrectPriorSpendH\x00R\x11correctPriorSpend\x12T\n" +
+	"\x13migrate_prior_spend\x186 \x01(\v2\".pomona.state.v1.MigratePriorSpendH\x00R\x11migratePriorSpendB\v\n" +
+	"\toperation\"\xe8\b\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x18.pomona.state.v1.ResolveH\x00R\aresolve\x12>\n" +
@@ -3242,8 +4023,12 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x17get_allowance_histogram\x18\x06 \x01(\v2'.pomona.v1.GetAllowanceHistogramRequestH\x00R\x15getAllowanceHistogram\x12T\n" +
 	"\x13list_access_records\x18\x1e \x01(\v2\".pomona.state.v1.ListAccessRecordsH\x00R\x11listAccessRecords\x124\n" +
 	"\bget_hold\x18\x14 \x01(\v2\x17.pomona.state.v1.HoldIDH\x00R\agetHold\x12K\n" +
-	"\x10get_study_spends\x18\x15 \x01(\v2\x1f.pomona.state.v1.GetStudySpendsH\x00R\x0egetStudySpendsB\v\n" +
-	"\toperation\"\xce\b\n" +
+	"\x10get_study_spends\x18\x15 \x01(\v2\x1f.pomona.state.v1.GetStudySpendsH\x00R\x0egetStudySpends\x12G\n" +
+	"\x0fget_prior_spend\x182 \x01(\v2\x1d.pomona.state.v1.ShardPatientH\x00R\rgetPriorSpend\x12b\n" +
+	"\x18list_prior_spend_reviews\x183 \x01(\v2'.pomona.v1.ListPriorSpendReviewsRequestH\x00R\x15listPriorSpendReviews\x12]\n" +
+	"\x16get_migration_progress\x184 \x01(\v2%.pomona.state.v1.GetMigrationProgressH\x00R\x14getMigrationProgressB\v\n" +
+	"\toperation\"\xf1\n" +
+	"\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -3270,7 +4055,12 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\fkept_digests\x182 \x01(\fR\vkeptDigests\x12+\n" +
 	"\x11unknown_positions\x183 \x03(\rR\x10unknownPositions\x12/\n" +
 	"\x13forwarded_positions\x184 \x03(\rR\x12forwardedPositions\x12+\n" +
-	"\x11forwarded_digests\x185 \x01(\fR\x10forwardedDigests\"\xcc\x02\n" +
+	"\x11forwarded_digests\x185 \x01(\fR\x10forwardedDigests\x126\n" +
+	"\x17forwarded_named_indexes\x186 \x03(\rR\x15forwardedNamedIndexes\x12<\n" +
+	"\vprior_spend\x187 \x01(\v2\x1b.pomona.v1.PersonPriorSpendR\n" +
+	"priorSpend\x12X\n" +
+	"\x13prior_spend_reviews\x188 \x01(\v2(.pomona.v1.ListPriorSpendReviewsResponseR\x11priorSpendReviews\x12Q\n" +
+	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\"\xe7\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -3281,7 +4071,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x06caller\x18\x1e \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12,\n" +
 	"\x12merges_prior_spend\x18\n" +
 	" \x01(\bR\x10mergesPriorSpend\x12,\n" +
-	"\x12shares_prior_spend\x18\v \x01(\bR\x10sharesPriorSpend\"\x81\x01\n" +
+	"\x12shares_prior_spend\x18\v \x01(\bR\x10sharesPriorSpend\x12\x19\n" +
+	"\bspend_id\x18\f \x01(\tR\aspendId\"\x81\x01\n" +
 	"\x0fWithdrawConsent\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12/\n" +
@@ -3333,7 +4124,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"GetBalance\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12+\n" +
-	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xc5\x06\n" +
+	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\x8a\a\n" +
 	"\aBalance\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
@@ -3349,7 +4140,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x1adeclared_prior_spend_units\x183 \x01(\x04R\x17declaredPriorSpendUnits\x129\n" +
 	"\x19charged_prior_spend_units\x184 \x01(\x04R\x16chargedPriorSpendUnits\x12A\n" +
 	"\vprior_spend\x185 \x01(\v2 .pomona.state.v1.TokenPriorSpendR\n" +
-	"priorSpend\x12=\n" +
+	"priorSpend\x12C\n" +
+	"\rspend_entries\x188 \x01(\v2\x1e.pomona.state.v1.SpendEntrySetR\fspendEntries\x12=\n" +
 	"\x1bduplicate_prior_spend_units\x186 \x01(\x04R\x18duplicatePriorSpendUnits\x12E\n" +
 	"\x0eoverlap_search\x187 \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\"u\n" +
 	"\x0eGetStudySpends\x12#\n" +
@@ -3364,7 +4156,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fShardStatistics\x12#\n" +
 	"\rpatient_count\x18\x01 \x01(\x04R\fpatientCount\x12\x1d\n" +
 	"\n" +
-	"hold_count\x18\x02 \x01(\x04R\tholdCount\"\xee\x02\n" +
+	"hold_count\x18\x02 \x01(\x04R\tholdCount\"\x87\x04\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rpatient_count\x18\x02 \x01(\rR\fpatientCount\x12-\n" +
@@ -3373,7 +4165,10 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x12recent_enrollments\x18\x05 \x03(\v2!.pomona.state.v1.RecentEnrollmentR\x11recentEnrollments\x120\n" +
 	"\x14itemized_patient_set\x18\n" +
 	" \x01(\fR\x12itemizedPatientSet\x12,\n" +
-	"\x12excess_patient_set\x18\v \x01(\fR\x10excessPatientSet\"\x91\x01\n" +
+	"\x12excess_patient_set\x18\v \x01(\fR\x10excessPatientSet\x12.\n" +
+	"\x13migrated_slot_count\x18\f \x01(\rR\x11migratedSlotCount\x122\n" +
+	"\x15unbounded_patient_set\x18\r \x01(\fR\x13unboundedPatientSet\x123\n" +
+	"\x16may_repeat_patient_set\x18\x0e \x01(\fR\x13mayRepeatPatientSet\"\x91\x01\n" +
 	"\x10RecentEnrollment\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12%\n" +
@@ -3408,8 +4203,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"cost_units\x18\x01 \x03(\x04R\tcostUnits\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"\xd1\x03\n" +
-	"\x10PriorSpendRecord\x12J\n" +
+	"patientSet\"\x96\x04\n" +
+	"\x10PriorSpendRecord\x12C\n" +
+	"\rspend_entries\x18\a \x01(\v2\x1e.pomona.state.v1.SpendEntrySetR\fspendEntries\x12J\n" +
 	"\fdeclarations\x18\x01 \x03(\v2&.pomona.state.v1.PriorSpendDeclarationR\fdeclarations\x12-\n" +
 	"\x12unattributed_units\x18\x02 \x01(\x04R\x11unattributedUnits\x12A\n" +
 	"\vprior_spend\x18\x03 \x01(\v2 .pomona.state.v1.TokenPriorSpendR\n" +
@@ -3417,7 +4213,46 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eoverlap_search\x18\x04 \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\x125\n" +
 	"\x17has_merge_access_record\x18\x05 \x01(\bR\x14hasMergeAccessRecord\x12N\n" +
 	"\x12values_after_merge\x18\x06 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x10valuesAfterMerge\x121\n" +
-	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\x95\x02\n" +
+	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"}\n" +
+	"\rSpendEntrySet\x125\n" +
+	"\aentries\x18\x01 \x03(\v2\x1b.pomona.state.v1.SpendEntryR\aentries\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\rR\x05order\x12\x1f\n" +
+	"\vtoken_count\x18\x03 \x01(\rR\n" +
+	"tokenCount\"\xc4\x02\n" +
+	"\n" +
+	"SpendEntry\x124\n" +
+	"\x06origin\x18\x01 \x01(\x0e2\x1c.pomona.state.v1.SpendOriginR\x06origin\x12\x1a\n" +
+	"\bhospital\x18\x02 \x01(\tR\bhospital\x12#\n" +
+	"\rpatient_index\x18\x03 \x01(\rR\fpatientIndex\x12\x19\n" +
+	"\bspend_id\x18\x04 \x01(\tR\aspendId\x123\n" +
+	"\x06values\x18\x05 \x03(\v2\x1b.pomona.state.v1.SpendValueR\x06values\x12)\n" +
+	"\x10source_hospitals\x18\x06 \x03(\tR\x0fsourceHospitals\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\a \x01(\bR\tmayRepeat\x12%\n" +
+	"\x0ereplaced_units\x18\b \x03(\x04R\rreplacedUnits\"P\n" +
+	"\n" +
+	"SpendValue\x12\x14\n" +
+	"\x05units\x18\x01 \x01(\x04R\x05units\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\rR\x05order\x12\x16\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"V\n" +
+	"\fShardPatient\x12!\n" +
+	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12#\n" +
+	"\rpatient_index\x18\x02 \x01(\rR\fpatientIndex\"\xcd\x01\n" +
+	"\x11CorrectPriorSpend\x127\n" +
+	"\apatient\x18\x01 \x01(\v2\x1d.pomona.state.v1.ShardPatientR\apatient\x12\x19\n" +
+	"\bentry_id\x18\x02 \x01(\tR\aentryId\x12\x14\n" +
+	"\x05units\x18\x03 \x01(\x04R\x05units\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\x12/\n" +
+	"\x06caller\x18\x05 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"\x13\n" +
+	"\x11MigratePriorSpend\"5\n" +
+	"\x14GetMigrationProgress\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x01 \x01(\rR\tfirstSlot\"\x8d\x01\n" +
+	"\x11MigrationProgress\x120\n" +
+	"\x14remaining_slot_count\x18\x01 \x01(\rR\x12remainingSlotCount\x12)\n" +
+	"\x10awaiting_digests\x18\x02 \x01(\fR\x0fawaitingDigests\x12\x1b\n" +
+	"\tnext_slot\x18\x03 \x01(\rR\bnextSlot\"\x95\x02\n" +
 	"\x0fTokenPriorSpend\x128\n" +
 	"\x06values\x18\x01 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x06values\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\rR\x05order\x12-\n" +
@@ -3430,7 +4265,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\rR\x05order\x12\x16\n" +
 	"\x06shared\x18\x04 \x01(\bR\x06shared\x12'\n" +
-	"\x0fduplicate_count\x18\x05 \x01(\rR\x0eduplicateCount\"\xe3\x01\n" +
+	"\x0fduplicate_count\x18\x05 \x01(\rR\x0eduplicateCount\"\xa3\x02\n" +
 	"\x11DeclarePriorSpend\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\rR\x05order\x12#\n" +
@@ -3438,7 +4273,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x11prior_spend_units\x18\x04 \x03(\x04R\x0fpriorSpendUnits\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x12,\n" +
-	"\x12shares_prior_spend\x18\x06 \x01(\bR\x10sharesPriorSpend\"\xd4\x01\n" +
+	"\x12shares_prior_spend\x18\x06 \x01(\bR\x10sharesPriorSpend\x12\x19\n" +
+	"\bspend_id\x18\a \x01(\tR\aspendId\x12#\n" +
+	"\rnamed_indexes\x18\b \x03(\rR\fnamedIndexes\"\x8a\x02\n" +
 	"\rOverlapSearch\x12\x1f\n" +
 	"\vtoken_count\x18\x01 \x01(\rR\n" +
 	"tokenCount\x12%\n" +
@@ -3448,7 +4285,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"end_cursor\x18\x04 \x01(\fR\tendCursor\x12\x1f\n" +
 	"\vfound_units\x18\x05 \x03(\x04R\n" +
 	"foundUnits\x12#\n" +
-	"\roverlap_units\x18\x06 \x01(\x04R\foverlapUnits\"\x9a\x01\n" +
+	"\roverlap_units\x18\x06 \x01(\x04R\foverlapUnits\x124\n" +
+	"\x16unshared_unknown_units\x18\a \x03(\x04R\x14unsharedUnknownUnits\"\x9a\x01\n" +
 	"\x15PriorSpendDeclaration\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\x04R\x05units\x12\x1c\n" +
@@ -3475,7 +4313,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0ewithheld_units\x18\x06 \x01(\x04R\rwithheldUnits\x12@\n" +
 	"\n" +
 	"duplicates\x18\a \x03(\v2 .pomona.state.v1.TokenPriorSpendR\n" +
-	"duplicates\"\x8c\x03\n" +
+	"duplicates\"\xd9\x03\n" +
 	"\vUpdateMerge\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05state\x12+\n" +
@@ -3484,11 +4322,18 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fpatient_indexes\x18\x05 \x03(\rR\x0epatientIndexes\x12'\n" +
 	"\x0fnamed_duplicate\x18\x06 \x01(\bR\x0enamedDuplicate\x12E\n" +
 	"\x0eoverlap_search\x18\a \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\x120\n" +
-	"\x14duplicate_policy_ids\x18\b \x03(\rR\x12duplicatePolicyIds\"\x84\x01\n" +
+	"\x14duplicate_policy_ids\x18\b \x03(\rR\x12duplicatePolicyIds\x12K\n" +
+	"\x11duplicate_entries\x18\t \x03(\v2\x1e.pomona.state.v1.SpendEntrySetR\x10duplicateEntries\"\x84\x01\n" +
 	"\x10WithdrawPatients\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12#\n" +
 	"\rtoken_digests\x18\x02 \x01(\fR\ftokenDigests\x12/\n" +
-	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06callerBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller*\x9d\x01\n" +
+	"\vSpendOrigin\x12\x1c\n" +
+	"\x18SPEND_ORIGIN_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15SPEND_ORIGIN_SPEND_ID\x10\x01\x12\x1e\n" +
+	"\x1aSPEND_ORIGIN_FIRST_VERSION\x10\x02\x12\x19\n" +
+	"\x15SPEND_ORIGIN_RESTORED\x10\x03\x12\x1a\n" +
+	"\x16SPEND_ORIGIN_UNMATCHED\x10\x04BAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_shard_proto_rawDescOnce sync.Once
@@ -3502,128 +4347,157 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_shard_proto_rawDescData
 }
 
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_pomona_state_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
-	(*ShardCommand)(nil),                     // 0: pomona.state.v1.ShardCommand
-	(*ShardQuery)(nil),                       // 1: pomona.state.v1.ShardQuery
-	(*ShardResult)(nil),                      // 2: pomona.state.v1.ShardResult
-	(*Enroll)(nil),                           // 3: pomona.state.v1.Enroll
-	(*WithdrawConsent)(nil),                  // 4: pomona.state.v1.WithdrawConsent
-	(*Caller)(nil),                           // 5: pomona.state.v1.Caller
-	(*RecordStatementRead)(nil),              // 6: pomona.state.v1.RecordStatementRead
-	(*ListAccessRecords)(nil),                // 7: pomona.state.v1.ListAccessRecords
-	(*HoldID)(nil),                           // 8: pomona.state.v1.HoldID
-	(*Reserve)(nil),                          // 9: pomona.state.v1.Reserve
-	(*Settle)(nil),                           // 10: pomona.state.v1.Settle
-	(*ShardDecision)(nil),                    // 11: pomona.state.v1.ShardDecision
-	(*Resolve)(nil),                          // 12: pomona.state.v1.Resolve
-	(*GetBalance)(nil),                       // 13: pomona.state.v1.GetBalance
-	(*Balance)(nil),                          // 14: pomona.state.v1.Balance
-	(*GetStudySpends)(nil),                   // 15: pomona.state.v1.GetStudySpends
-	(*PatientHold)(nil),                      // 16: pomona.state.v1.PatientHold
-	(*GetShardStatistics)(nil),               // 17: pomona.state.v1.GetShardStatistics
-	(*ShardStatistics)(nil),                  // 18: pomona.state.v1.ShardStatistics
-	(*ShardRecord)(nil),                      // 19: pomona.state.v1.ShardRecord
-	(*RecentEnrollment)(nil),                 // 20: pomona.state.v1.RecentEnrollment
-	(*DecisionCursorRecord)(nil),             // 21: pomona.state.v1.DecisionCursorRecord
-	(*HospitalRecord)(nil),                   // 22: pomona.state.v1.HospitalRecord
-	(*ChargingStudyRecord)(nil),              // 23: pomona.state.v1.ChargingStudyRecord
-	(*DeltaChargeRecord)(nil),                // 24: pomona.state.v1.DeltaChargeRecord
-	(*ChargePageRecord)(nil),                 // 25: pomona.state.v1.ChargePageRecord
-	(*RecentChargeRecord)(nil),               // 26: pomona.state.v1.RecentChargeRecord
-	(*PriorSpendRecord)(nil),                 // 27: pomona.state.v1.PriorSpendRecord
-	(*TokenPriorSpend)(nil),                  // 28: pomona.state.v1.TokenPriorSpend
-	(*PriorSpendValue)(nil),                  // 29: pomona.state.v1.PriorSpendValue
-	(*DeclarePriorSpend)(nil),                // 30: pomona.state.v1.DeclarePriorSpend
-	(*OverlapSearch)(nil),                    // 31: pomona.state.v1.OverlapSearch
-	(*PriorSpendDeclaration)(nil),            // 32: pomona.state.v1.PriorSpendDeclaration
-	(*GetPatientPolicies)(nil),               // 33: pomona.state.v1.GetPatientPolicies
-	(*ListHospitalBudgets)(nil),              // 34: pomona.state.v1.ListHospitalBudgets
-	(*MergeState)(nil),                       // 35: pomona.state.v1.MergeState
-	(*UpdateMerge)(nil),                      // 36: pomona.state.v1.UpdateMerge
-	(*WithdrawPatients)(nil),                 // 37: pomona.state.v1.WithdrawPatients
-	(*RestoreShard)(nil),                     // 38: pomona.state.v1.RestoreShard
-	(*v1.ListBudgetsRequest)(nil),            // 39: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 40: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 41: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.Error)(nil),                         // 42: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 43: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 44: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 45: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 46: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 47: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 48: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 49: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 50: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.Policy)(nil),                        // 51: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 52: pomona.v1.Statement
+	(SpendOrigin)(0),                         // 0: pomona.state.v1.SpendOrigin
+	(*ShardCommand)(nil),                     // 1: pomona.state.v1.ShardCommand
+	(*ShardQuery)(nil),                       // 2: pomona.state.v1.ShardQuery
+	(*ShardResult)(nil),                      // 3: pomona.state.v1.ShardResult
+	(*Enroll)(nil),                           // 4: pomona.state.v1.Enroll
+	(*WithdrawConsent)(nil),                  // 5: pomona.state.v1.WithdrawConsent
+	(*Caller)(nil),                           // 6: pomona.state.v1.Caller
+	(*RecordStatementRead)(nil),              // 7: pomona.state.v1.RecordStatementRead
+	(*ListAccessRecords)(nil),                // 8: pomona.state.v1.ListAccessRecords
+	(*HoldID)(nil),                           // 9: pomona.state.v1.HoldID
+	(*Reserve)(nil),                          // 10: pomona.state.v1.Reserve
+	(*Settle)(nil),                           // 11: pomona.state.v1.Settle
+	(*ShardDecision)(nil),                    // 12: pomona.state.v1.ShardDecision
+	(*Resolve)(nil),                          // 13: pomona.state.v1.Resolve
+	(*GetBalance)(nil),                       // 14: pomona.state.v1.GetBalance
+	(*Balance)(nil),                          // 15: pomona.state.v1.Balance
+	(*GetStudySpends)(nil),                   // 16: pomona.state.v1.GetStudySpends
+	(*PatientHold)(nil),                      // 17: pomona.state.v1.PatientHold
+	(*GetShardStatistics)(nil),               // 18: pomona.state.v1.GetShardStatistics
+	(*ShardStatistics)(nil),                  // 19: pomona.state.v1.ShardStatistics
+	(*ShardRecord)(nil),                      // 20: pomona.state.v1.ShardRecord
+	(*RecentEnrollment)(nil),                 // 21: pomona.state.v1.RecentEnrollment
+	(*DecisionCursorRecord)(nil),             // 22: pomona.state.v1.DecisionCursorRecord
+	(*HospitalRecord)(nil),                   // 23: pomona.state.v1.HospitalRecord
+	(*ChargingStudyRecord)(nil),              // 24: pomona.state.v1.ChargingStudyRecord
+	(*DeltaChargeRecord)(nil),                // 25: pomona.state.v1.DeltaChargeRecord
+	(*ChargePageRecord)(nil),                 // 26: pomona.state.v1.ChargePageRecord
+	(*RecentChargeRecord)(nil),               // 27: pomona.state.v1.RecentChargeRecord
+	(*PriorSpendRecord)(nil),                 // 28: pomona.state.v1.PriorSpendRecord
+	(*SpendEntrySet)(nil),                    // 29: pomona.state.v1.SpendEntrySet
+	(*SpendEntry)(nil),                       // 30: pomona.state.v1.SpendEntry
+	(*SpendValue)(nil),                       // 31: pomona.state.v1.SpendValue
+	(*ShardPatient)(nil),                     // 32: pomona.state.v1.ShardPatient
+	(*CorrectPriorSpend)(nil),                // 33: pomona.state.v1.CorrectPriorSpend
+	(*MigratePriorSpend)(nil),                // 34: pomona.state.v1.MigratePriorSpend
+	(*GetMigrationProgress)(nil),             // 35: pomona.state.v1.GetMigrationProgress
+	(*MigrationProgress)(nil),                // 36: pomona.state.v1.MigrationProgress
+	(*TokenPriorSpend)(nil),                  // 37: pomona.state.v1.TokenPriorSpend
+	(*PriorSpendValue)(nil),                  // 38: pomona.state.v1.PriorSpendValue
+	(*DeclarePriorSpend)(nil),                // 39: pomona.state.v1.DeclarePriorSpend
+	(*OverlapSearch)(nil),                    // 40: pomona.state.v1.OverlapSearch
+	(*PriorSpendDeclaration)(nil),            // 41: pomona.state.v1.PriorSpendDeclaration
+	(*GetPatientPolicies)(nil),               // 42: pomona.state.v1.GetPatientPolicies
+	(*ListHospitalBudgets)(nil),              // 43: pomona.state.v1.ListHospitalBudgets
+	(*MergeState)(nil),                       // 44: pomona.state.v1.MergeState
+	(*UpdateMerge)(nil),                      // 45: pomona.state.v1.UpdateMerge
+	(*WithdrawPatients)(nil),                 // 46: pomona.state.v1.WithdrawPatients
+	(*RestoreShard)(nil),                     // 47: pomona.state.v1.RestoreShard
+	(*v1.ListBudgetsRequest)(nil),            // 48: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 49: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 50: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.ListPriorSpendReviewsRequest)(nil),  // 51: pomona.v1.ListPriorSpendReviewsRequest
+	(*v1.Error)(nil),                         // 52: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 53: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 54: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 55: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 56: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 57: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 58: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 59: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 60: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.PersonPriorSpend)(nil),              // 61: pomona.v1.PersonPriorSpend
+	(*v1.ListPriorSpendReviewsResponse)(nil), // 62: pomona.v1.ListPriorSpendReviewsResponse
+	(*v1.Policy)(nil),                        // 63: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 64: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
-	3,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
-	4,  // 1: pomona.state.v1.ShardCommand.withdraw_consent:type_name -> pomona.state.v1.WithdrawConsent
-	9,  // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
-	10, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
-	6,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
-	36, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
-	37, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
-	30, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
-	38, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
-	12, // 9: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	13, // 10: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	39, // 11: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	33, // 12: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	34, // 13: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	40, // 14: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	17, // 15: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	41, // 16: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	7,  // 17: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	8,  // 18: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	15, // 19: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	42, // 20: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	43, // 21: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	44, // 22: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	14, // 23: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	45, // 24: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	46, // 25: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	18, // 26: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	47, // 27: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	48, // 28: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	49, // 29: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	50, // 30: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	51, // 31: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	5,  // 32: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	5,  // 33: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	5,  // 34: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	8,  // 35: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	11, // 36: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	51, // 37: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	16, // 38: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	52, // 39: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	23, // 40: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	35, // 41: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	28, // 42: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	31, // 43: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	23, // 44: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	8,  // 45: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	51, // 46: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	20, // 47: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	24, // 48: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	32, // 49: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	28, // 50: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	31, // 51: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	29, // 52: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
-	35, // 53: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	29, // 54: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	28, // 55: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	35, // 56: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	5,  // 57: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	31, // 58: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	5,  // 59: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	4,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
+	5,  // 1: pomona.state.v1.ShardCommand.withdraw_consent:type_name -> pomona.state.v1.WithdrawConsent
+	10, // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
+	11, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
+	7,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
+	45, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
+	46, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
+	39, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
+	47, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
+	33, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
+	34, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
+	13, // 11: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	14, // 12: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	48, // 13: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	42, // 14: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	43, // 15: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	49, // 16: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	18, // 17: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	50, // 18: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	8,  // 19: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	9,  // 20: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	16, // 21: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	32, // 22: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
+	51, // 23: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
+	35, // 24: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
+	52, // 25: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	53, // 26: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	54, // 27: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	15, // 28: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	55, // 29: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	56, // 30: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	19, // 31: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	57, // 32: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	58, // 33: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	59, // 34: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	60, // 35: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	61, // 36: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
+	62, // 37: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
+	36, // 38: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
+	63, // 39: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	6,  // 40: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	6,  // 41: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	6,  // 42: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	9,  // 43: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	12, // 44: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	63, // 45: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	17, // 46: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	64, // 47: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	24, // 48: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	44, // 49: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	37, // 50: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	29, // 51: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	40, // 52: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	24, // 53: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	9,  // 54: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	63, // 55: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	21, // 56: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	25, // 57: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	29, // 58: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	41, // 59: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	37, // 60: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	40, // 61: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	38, // 62: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	44, // 63: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	30, // 64: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
+	0,  // 65: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
+	31, // 66: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
+	32, // 67: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
+	6,  // 68: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	38, // 69: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	37, // 70: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	44, // 71: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	6,  // 72: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	40, // 73: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	29, // 74: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
+	6,  // 75: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -3642,6 +4516,8 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardCommand_WithdrawPatients)(nil),
 		(*ShardCommand_DeclarePriorSpend)(nil),
 		(*ShardCommand_RestoreShard)(nil),
+		(*ShardCommand_CorrectPriorSpend)(nil),
+		(*ShardCommand_MigratePriorSpend)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShardQuery_Resolve)(nil),
@@ -3655,6 +4531,9 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardQuery_ListAccessRecords)(nil),
 		(*ShardQuery_GetHold)(nil),
 		(*ShardQuery_GetStudySpends)(nil),
+		(*ShardQuery_GetPriorSpend)(nil),
+		(*ShardQuery_ListPriorSpendReviews)(nil),
+		(*ShardQuery_GetMigrationProgress)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -3662,13 +4541,14 @@ func file_pomona_state_v1_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   38,
+			NumEnums:      1,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_pomona_state_v1_shard_proto_goTypes,
 		DependencyIndexes: file_pomona_state_v1_shard_proto_depIdxs,
+		EnumInfos:         file_pomona_state_v1_shard_proto_enumTypes,
 		MessageInfos:      file_pomona_state_v1_shard_proto_msgTypes,
 	}.Build()
 	File_pomona_state_v1_shard_proto = out.File

@@ -76,6 +76,15 @@ const (
 	// LedgerServiceMergePatientsProcedure is the fully-qualified name of the LedgerService's
 	// MergePatients RPC.
 	LedgerServiceMergePatientsProcedure = "/pomona.v1.LedgerService/MergePatients"
+	// LedgerServiceGetPriorSpendProcedure is the fully-qualified name of the LedgerService's
+	// GetPriorSpend RPC.
+	LedgerServiceGetPriorSpendProcedure = "/pomona.v1.LedgerService/GetPriorSpend"
+	// LedgerServiceCorrectPriorSpendProcedure is the fully-qualified name of the LedgerService's
+	// CorrectPriorSpend RPC.
+	LedgerServiceCorrectPriorSpendProcedure = "/pomona.v1.LedgerService/CorrectPriorSpend"
+	// LedgerServiceListPriorSpendReviewsProcedure is the fully-qualified name of the LedgerService's
+	// ListPriorSpendReviews RPC.
+	LedgerServiceListPriorSpendReviewsProcedure = "/pomona.v1.LedgerService/ListPriorSpendReviews"
 	// LedgerServiceGetBudgetProcedure is the fully-qualified name of the LedgerService's GetBudget RPC.
 	LedgerServiceGetBudgetProcedure = "/pomona.v1.LedgerService/GetBudget"
 	// LedgerServiceListBudgetsProcedure is the fully-qualified name of the LedgerService's ListBudgets
@@ -210,6 +219,12 @@ type LedgerServiceClient interface {
 	WithdrawPatients(context.Context, *v1.WithdrawPatientsRequest) (*v1.WithdrawPatientsResponse, error)
 	// Joins two tokens of one person under one allowance. Operator.
 	MergePatients(context.Context, *v1.MergePatientsRequest) (*v1.MergePatientsResponse, error)
+	// Lists the entries of one person's prior spend. Operator, auditor.
+	GetPriorSpend(context.Context, *v1.GetPriorSpendRequest) (*v1.GetPriorSpendResponse, error)
+	// Corrects or voids one entry of prior spend, with an access record. Operator.
+	CorrectPriorSpend(context.Context, *v1.CorrectPriorSpendRequest) (*v1.CorrectPriorSpendResponse, error)
+	// Lists one shard's persons whose prior spend may need a correction. Operator, auditor.
+	ListPriorSpendReviews(context.Context, *v1.ListPriorSpendReviewsRequest) (*v1.ListPriorSpendReviewsResponse, error)
 	// Reads one patient's budget, linearizably. Operator, auditor, hospital.
 	GetBudget(context.Context, *v1.GetBudgetRequest) (*v1.GetBudgetResponse, error)
 	// Reads a range of one shard's balances. Operator, auditor.
@@ -388,6 +403,24 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceMergePatientsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("MergePatients")),
+			connect.WithClientOptions(opts...),
+		),
+		getPriorSpend: connect.NewClient[v1.GetPriorSpendRequest, v1.GetPriorSpendResponse](
+			httpClient,
+			baseURL+LedgerServiceGetPriorSpendProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetPriorSpend")),
+			connect.WithClientOptions(opts...),
+		),
+		correctPriorSpend: connect.NewClient[v1.CorrectPriorSpendRequest, v1.CorrectPriorSpendResponse](
+			httpClient,
+			baseURL+LedgerServiceCorrectPriorSpendProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("CorrectPriorSpend")),
+			connect.WithClientOptions(opts...),
+		),
+		listPriorSpendReviews: connect.NewClient[v1.ListPriorSpendReviewsRequest, v1.ListPriorSpendReviewsResponse](
+			httpClient,
+			baseURL+LedgerServiceListPriorSpendReviewsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListPriorSpendReviews")),
 			connect.WithClientOptions(opts...),
 		),
 		getBudget: connect.NewClient[v1.GetBudgetRequest, v1.GetBudgetResponse](
@@ -608,6 +641,9 @@ type ledgerServiceClient struct {
 	withdrawConsent       *connect.Client[v1.WithdrawConsentRequest, v1.WithdrawConsentResponse]
 	withdrawPatients      *connect.Client[v1.WithdrawPatientsRequest, v1.WithdrawPatientsResponse]
 	mergePatients         *connect.Client[v1.MergePatientsRequest, v1.MergePatientsResponse]
+	getPriorSpend         *connect.Client[v1.GetPriorSpendRequest, v1.GetPriorSpendResponse]
+	correctPriorSpend     *connect.Client[v1.CorrectPriorSpendRequest, v1.CorrectPriorSpendResponse]
+	listPriorSpendReviews *connect.Client[v1.ListPriorSpendReviewsRequest, v1.ListPriorSpendReviewsResponse]
 	getBudget             *connect.Client[v1.GetBudgetRequest, v1.GetBudgetResponse]
 	listBudgets           *connect.Client[v1.ListBudgetsRequest, v1.ListBudgetsResponse]
 	listHospitalBudgets   *connect.Client[v1.ListHospitalBudgetsRequest, v1.ListHospitalBudgetsResponse]
@@ -772,6 +808,33 @@ func (c *ledgerServiceClient) WithdrawPatients(ctx context.Context, req *v1.With
 // MergePatients calls pomona.v1.LedgerService.MergePatients.
 func (c *ledgerServiceClient) MergePatients(ctx context.Context, req *v1.MergePatientsRequest) (*v1.MergePatientsResponse, error) {
 	response, err := c.mergePatients.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetPriorSpend calls pomona.v1.LedgerService.GetPriorSpend.
+func (c *ledgerServiceClient) GetPriorSpend(ctx context.Context, req *v1.GetPriorSpendRequest) (*v1.GetPriorSpendResponse, error) {
+	response, err := c.getPriorSpend.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CorrectPriorSpend calls pomona.v1.LedgerService.CorrectPriorSpend.
+func (c *ledgerServiceClient) CorrectPriorSpend(ctx context.Context, req *v1.CorrectPriorSpendRequest) (*v1.CorrectPriorSpendResponse, error) {
+	response, err := c.correctPriorSpend.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPriorSpendReviews calls pomona.v1.LedgerService.ListPriorSpendReviews.
+func (c *ledgerServiceClient) ListPriorSpendReviews(ctx context.Context, req *v1.ListPriorSpendReviewsRequest) (*v1.ListPriorSpendReviewsResponse, error) {
+	response, err := c.listPriorSpendReviews.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1113,6 +1176,12 @@ type LedgerServiceHandler interface {
 	WithdrawPatients(context.Context, *v1.WithdrawPatientsRequest) (*v1.WithdrawPatientsResponse, error)
 	// Joins two tokens of one person under one allowance. Operator.
 	MergePatients(context.Context, *v1.MergePatientsRequest) (*v1.MergePatientsResponse, error)
+	// Lists the entries of one person's prior spend. Operator, auditor.
+	GetPriorSpend(context.Context, *v1.GetPriorSpendRequest) (*v1.GetPriorSpendResponse, error)
+	// Corrects or voids one entry of prior spend, with an access record. Operator.
+	CorrectPriorSpend(context.Context, *v1.CorrectPriorSpendRequest) (*v1.CorrectPriorSpendResponse, error)
+	// Lists one shard's persons whose prior spend may need a correction. Operator, auditor.
+	ListPriorSpendReviews(context.Context, *v1.ListPriorSpendReviewsRequest) (*v1.ListPriorSpendReviewsResponse, error)
 	// Reads one patient's budget, linearizably. Operator, auditor, hospital.
 	GetBudget(context.Context, *v1.GetBudgetRequest) (*v1.GetBudgetResponse, error)
 	// Reads a range of one shard's balances. Operator, auditor.
@@ -1287,6 +1356,24 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceMergePatientsProcedure,
 		svc.MergePatients,
 		connect.WithSchema(ledgerServiceMethods.ByName("MergePatients")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetPriorSpendHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetPriorSpendProcedure,
+		svc.GetPriorSpend,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetPriorSpend")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceCorrectPriorSpendHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceCorrectPriorSpendProcedure,
+		svc.CorrectPriorSpend,
+		connect.WithSchema(ledgerServiceMethods.ByName("CorrectPriorSpend")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListPriorSpendReviewsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListPriorSpendReviewsProcedure,
+		svc.ListPriorSpendReviews,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListPriorSpendReviews")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetBudgetHandler := connect.NewUnaryHandlerSimple(
@@ -1519,6 +1606,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceWithdrawPatientsHandler.ServeHTTP(w, r)
 		case LedgerServiceMergePatientsProcedure:
 			ledgerServiceMergePatientsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetPriorSpendProcedure:
+			ledgerServiceGetPriorSpendHandler.ServeHTTP(w, r)
+		case LedgerServiceCorrectPriorSpendProcedure:
+			ledgerServiceCorrectPriorSpendHandler.ServeHTTP(w, r)
+		case LedgerServiceListPriorSpendReviewsProcedure:
+			ledgerServiceListPriorSpendReviewsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBudgetProcedure:
 			ledgerServiceGetBudgetHandler.ServeHTTP(w, r)
 		case LedgerServiceListBudgetsProcedure:
@@ -1652,6 +1745,18 @@ func (UnimplementedLedgerServiceHandler) WithdrawPatients(context.Context, *v1.W
 
 func (UnimplementedLedgerServiceHandler) MergePatients(context.Context, *v1.MergePatientsRequest) (*v1.MergePatientsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.MergePatients is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetPriorSpend(context.Context, *v1.GetPriorSpendRequest) (*v1.GetPriorSpendResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetPriorSpend is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) CorrectPriorSpend(context.Context, *v1.CorrectPriorSpendRequest) (*v1.CorrectPriorSpendResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.CorrectPriorSpend is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListPriorSpendReviews(context.Context, *v1.ListPriorSpendReviewsRequest) (*v1.ListPriorSpendReviewsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.ListPriorSpendReviews is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetBudget(context.Context, *v1.GetBudgetRequest) (*v1.GetBudgetResponse, error) {

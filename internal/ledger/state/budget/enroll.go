@@ -19,7 +19,7 @@ type hospital struct {
 }
 
 // enrollPatients adds the patients that are new, and adds the hospital to all of them.
-// A patient's first enrollment fixes the policy. priorspend.go describes prior spend.
+// A patient's first enrollment fixes the policy. entries.go describes prior spend.
 func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult {
 	digests, err := splitDigests(command.TokenDigests)
 	if err == nil {
@@ -28,73 +28,24 @@ func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult
 	if err != nil {
 		return reject(apierror.InvalidArgument, "%v", err)
 	}
+	enrollDigests := (*declarationBatch).enrollBeforeFourthVersion
+	if shard.hasFourthVersion() {
+		if rejection := shard.checkMigration(); rejection != nil {
+			return rejection
+		}
+		// An empty shard needs no MigratePriorSpend.
+		shard.migratedSlotCount, enrollDigests = patient.MaxSlotCount, (*declarationBatch).enrollDigests
+	}
 
-	policy := command.Policy
-	shard.policies[policy.Id] = policy
-	batch, isThirdVersion := shard.newDeclarationBatch(), shard.hasThirdVersion()
+	shard.policies[command.Policy.Id] = command.Policy
+	batch := shard.newDeclarationBatch()
 	response := batch.result.Enrollment
 	response.PatientIndexes = make([]patient.Index, len(digests))
-	hasPriorSpend := len(command.PriorSpendUnits) > 0
-	var declarer *hospital
-	if command.MergesPriorSpend && hasPriorSpend && !isThirdVersion {
-		declarer = modifyHospital(shard.declarers, command.Hospital)
-	}
-	gapUnits, isRestored := shard.computeGapUnits(policy)
-	_, hasEarlyWithdrawals := shard.store.Get([]byte(earlyWithdrawalKey))
-	for position, digest := range digests {
-		// From version 3, a hospital's prior spend is in value, and priorSpendUnits is zero.
-		var priorSpendUnits uint64
-		var value *statev1.PriorSpendValue
-		if hasPriorSpend {
-			priorSpendUnits = command.PriorSpendUnits[position]
-		}
-		if isThirdVersion && command.MergesPriorSpend && priorSpendUnits > 0 {
-			value, priorSpendUnits = &statev1.PriorSpendValue{
-				Hospital: command.Hospital, Units: priorSpendUnits, Order: policy.Order, Shared: command.SharesPriorSpend,
-			}, 0
-		}
-		slot, found := shard.directory.findSlot(digest)
-		if !found {
-			slot = shard.directory.add(digest)
-			shard.policyIDs = append(shard.policyIDs, uint8(policy.Id))
-			shard.priorSpendUnits = append(shard.priorSpendUnits, priorSpendUnits)
-			shard.remainingUnits = append(shard.remainingUnits, policy.CapacityUnits-priorSpendUnits)
-			shard.dirtyPages[slot/pageSlotCount] = true
-			response.EnrolledCount++
-			if declarer != nil && priorSpendUnits > 0 {
-				declarer.patients.Add(patient.MakeIndex(shard.id, slot))
-			}
-			var lostValues []*statev1.PriorSpendValue
-			if isRestored {
-				lostValues = shard.readLostPatient(digest).PriorSpendValues
-			}
-			shard.declareFirstValues(patient.MakeIndex(shard.id, slot), value, lostValues)
-			if isRestored || hasEarlyWithdrawals {
-				shard.coverNewPatient(slot, digest, gapUnits)
-			}
-		} else if isThirdVersion {
-			shard.recordSourceHospitals(patient.MakeIndex(shard.id, slot), command.Hospital)
-		}
-		isConflict := shard.policyIDs[slot] != uint8(policy.Id)
-		switch {
-		case !command.MergesPriorSpend:
-			isConflict = isConflict || hasPriorSpend && shard.priorSpendUnits[slot] != priorSpendUnits
-		case value != nil:
-			isConflict = batch.recordValueAfterMerge(position, slot, value) || isConflict
-			isConflict = batch.declareValue(position, slot, value) || isConflict
-		case priorSpendUnits > 0:
-			isConflict = batch.declareSecondVersionValue(position, slot, declarer, command) || isConflict
-		}
-		if isConflict {
-			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
-		}
-		response.PatientIndexes[position] = patient.MakeIndex(shard.id, slot)
-	}
-
+	enrollDigests(batch, command, digests)
 	if command.Hospital != "" {
 		modifyHospital(shard.hospitals, command.Hospital).patients.AddMany(response.PatientIndexes)
 	}
-	if isThirdVersion {
+	if shard.hasThirdVersion() {
 		batch.recordRequest(command.RequestId, len(digests))
 	} else {
 		shard.recordEnrollmentCounts(command.RequestId, response, false)
@@ -102,6 +53,63 @@ func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult
 	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_ENROLLMENT, Hospital: command.Hospital}
 	shard.recordAccess(command.Caller, access, response.PatientIndexes...)
 	return batch.result
+}
+
+// enrollDigests gives each of digests a slot and its value of command, and completes the response.
+func (batch *declarationBatch) enrollDigests(command *statev1.Enroll, digests []patient.Digest) {
+	shard, policy, response := batch.shard, command.Policy, batch.result.Enrollment
+	source := newSpendSource(command.Hospital, command.SpendId, policy.Order, command.SharesPriorSpend)
+	gapUnits, isRestored := shard.computeGapUnits(policy)
+	_, hasEarlyWithdrawals := shard.store.Get([]byte(earlyWithdrawalKey))
+	for position, digest := range digests {
+		var units uint64
+		if len(command.PriorSpendUnits) > 0 {
+			units = command.PriorSpendUnits[position]
+		}
+		slot, found := shard.directory.findSlot(digest)
+		if !found {
+			slot = shard.addSlot(digest, policy, 0)
+			response.EnrolledCount++
+			if isRestored || hasEarlyWithdrawals {
+				shard.applyEarlierCalls(slot, digest)
+				shard.chargeGap(slot, gapUnits)
+			}
+		}
+		index, isConflict := patient.MakeIndex(shard.id, slot), shard.policyIDs[slot] != uint8(policy.Id)
+		if units > 0 {
+			effect := shard.declareEntry(index, source, index, units)
+			effect.isRaised = effect.isRaised && found
+			isConflict = batch.recordEffect(position, index, effect) || isConflict
+		}
+		if isConflict {
+			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
+		}
+		response.PatientIndexes[position] = index
+	}
+}
+
+// addSlot enrolls a new patient. priorSpendUnits must not exceed the capacity of policy.
+func (shard *Shard) addSlot(digest patient.Digest, policy *pomonav1.Policy, priorSpendUnits uint64) (slot uint32) {
+	slot = shard.directory.add(digest)
+	shard.policyIDs = append(shard.policyIDs, uint8(policy.Id))
+	shard.priorSpendUnits = append(shard.priorSpendUnits, priorSpendUnits)
+	shard.remainingUnits = append(shard.remainingUnits, policy.CapacityUnits-priorSpendUnits)
+	shard.dirtyPages[slot/pageSlotCount] = true
+	return slot
+}
+
+// applyEarlierCalls gives a new patient what the shard has stored for the token: a withdrawal that preceded the
+// enrollment, and the prior spend and merge that the restore of an earlier version kept.
+func (shard *Shard) applyEarlierCalls(slot uint32, digest patient.Digest) {
+	lost := shard.readLostPatient(digest)
+	if lost.Withdrawn {
+		for _, caller := range append(lost.LaterCallers, lost.Caller) {
+			shard.withdrawConsent(&statev1.WithdrawConsent{TokenDigest: digest[:], Caller: caller})
+		}
+	}
+	if lost.Merge != nil || lost.PriorSpendUnits > 0 || len(lost.PriorSpendValues) > 0 {
+		shard.migrateLostPatient(patient.MakeIndex(shard.id, slot), lost)
+	}
 }
 
 // OmitCeiling returns the immutable part of policy, which is what a shard stores.

@@ -89,7 +89,7 @@ func (shard *Shard) getSuspendedUnits(index patient.Index) uint64 {
 
 // ComputeSuspendedUnits returns the unspent allowance that a pending merge has charged as prior spend.
 func ComputeSuspendedUnits(balance *statev1.Balance) uint64 {
-	if balance.GetMerge() == nil || balance.Merge.Finished {
+	if !IsMergePending(balance) {
 		return 0
 	}
 	return balance.ChargedPriorSpendUnits - min(balance.ChargedPriorSpendUnits, balance.DeclaredPriorSpendUnits)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,49 +20,20 @@ import (
 // until the merge is finished. Both then have a balance of zero, so a reservation denies them with no further check.
 // Package coordinator has the protocol.
 
-// sumMergedUnits returns what state, which may be nil, adds to a patient's prior spend.
-func sumMergedUnits(state *statev1.MergeState) uint64 {
-	if state != nil && !state.Finished {
-		return math.MaxUint64
-	}
-	spentUnits := accounting.AddUnits(state.GetSpendUnits(), state.GetOverlapUnits())
-	return accounting.AddUnits(spentUnits, state.GetWithheldUnits())
+// isMergePending reports whether a token's spend is not known yet. A merge that finished before version 4 is pending
+// from the migration until entries has absorbed those of the duplicates. state and entries may be nil.
+func isMergePending(state *statev1.MergeState, entries *statev1.SpendEntrySet) bool {
+	return state != nil && (!state.Finished || entries != nil && entries.TokenCount < state.TokenCount)
 }
 
-// joinMergeStates is commutative and idempotent. stored may be nil.
-func joinMergeStates(stored, received *statev1.MergeState) *statev1.MergeState {
-	switch {
-	case received.TokenCount > stored.GetTokenCount():
-		return received
-	case received.TokenCount < stored.TokenCount || !received.Finished:
-		return stored
-	case !stored.Finished:
-		return received
-	}
-	// Each value of the overlap bounds it. The duplicates' spend rises through a restore, and in version 2 through prior spend.
-	joined := &statev1.MergeState{
-		TokenCount: stored.TokenCount, Finished: true,
-		SpendUnits:    max(stored.SpendUnits, received.SpendUnits),
-		OverlapUnits:  min(stored.OverlapUnits, received.OverlapUnits),
-		WithheldUnits: max(stored.WithheldUnits, received.WithheldUnits),
-	}
-	switch {
-	case len(stored.Duplicates) < len(received.Duplicates):
-		// The SpendUnits of version 2 include the declarations that Duplicates lists.
-		joined.SpendUnits, joined.Duplicates = received.SpendUnits, received.Duplicates
-	case len(stored.Duplicates) > len(received.Duplicates):
-		joined.SpendUnits, joined.Duplicates = stored.SpendUnits, stored.Duplicates
-	default:
-		for position, duplicate := range stored.Duplicates {
-			duplicate = proto.CloneOf(duplicate)
-			duplicate.RequiresEqualValue = duplicate.RequiresEqualValue || received.Duplicates[position].RequiresEqualValue
-			for _, value := range received.Duplicates[position].Values {
-				duplicate.Values = addPriorValue(duplicate.Values, value, duplicate.UnattributedUnits)
-			}
-			joined.Duplicates = append(joined.Duplicates, duplicate)
-		}
-	}
-	return joined
+// IsMergePending reports whether a merge denies the token of balance.
+func IsMergePending(balance *statev1.Balance) bool {
+	return isMergePending(balance.GetMerge(), balance.GetSpendEntries())
+}
+
+// sumMergedUnits returns what a finished merge adds to a patient's prior spend.
+func sumMergedUnits(state *statev1.MergeState) uint64 {
+	return accounting.AddUnits(accounting.AddUnits(state.SpendUnits, state.OverlapUnits), state.WithheldUnits)
 }
 
 // joinOverlapSearches returns the search that is further ahead. Either may be nil.
@@ -76,7 +48,7 @@ func joinOverlapSearches(stored, received *statev1.OverlapSearch) *statev1.Overl
 }
 
 // DescribeDuplicates returns the finished state of a kept token with policy, except for the overlap. Each of duplicates
-// needs its policy, its prior_spend and a statement with the direct transactions.
+// needs its policy, a statement with the direct transactions and, below version 4, its prior_spend.
 func DescribeDuplicates(policy *pomonav1.Policy, duplicates []*statev1.Balance) *statev1.MergeState {
 	state := &statev1.MergeState{TokenCount: uint32(1 + len(duplicates)), Finished: true}
 	for _, duplicate := range duplicates {
@@ -90,7 +62,9 @@ func DescribeDuplicates(policy *pomonav1.Policy, duplicates []*statev1.Balance) 
 		}
 		state.SpendUnits = accounting.AddUnits(state.SpendUnits, units)
 		state.WithheldUnits = max(state.WithheldUnits, ComputeWithheldUnits(policy, duplicate.Policy))
-		state.Duplicates = append(state.Duplicates, duplicate.PriorSpend)
+		if duplicate.PriorSpend != nil {
+			state.Duplicates = append(state.Duplicates, duplicate.PriorSpend)
+		}
 	}
 	return state
 }
@@ -128,11 +102,19 @@ func (shard *Shard) updateMerge(command *statev1.UpdateMerge) *statev1.ShardResu
 	if rejection != nil {
 		return rejection
 	}
+	if command.State.Finished && shard.isMigrated(index) != (len(command.DuplicateEntries) == int(command.State.TokenCount)-1) {
+		// The coordinator read the tokens before the migration converted this one. Its retry reads them again.
+		return reject(apierror.Unavailable, "duplicate_entries has %d values, which do not match the format of the kept token's prior spend",
+			len(command.DuplicateEntries))
+	}
 	var record *statev1.PriorSpendRecord
 	auditedIndexes := command.PatientIndexes
-	if shard.hasThirdVersion() {
+	switch {
+	case shard.isMigrated(index):
+		record, auditedIndexes = shard.readPriorSpend(index), append(auditedIndexes, index)
+	case shard.hasThirdVersion():
 		record, auditedIndexes = shard.readConvertedPriorSpend(index), append(auditedIndexes, index)
-	} else {
+	default:
 		record = shard.readPriorSpend(index)
 	}
 	// A concurrent merge of the same person may have raised the count, so a merge's own call is recorded separately.
@@ -146,7 +128,11 @@ func (shard *Shard) updateMerge(command *statev1.UpdateMerge) *statev1.ShardResu
 		shard.withdrawn.Add(index)
 	}
 	shard.addDuplicatePolicies(index, command.DuplicatePolicyIds)
-	record.Merge = joinMergeStates(record.Merge, command.State)
+	if record.SpendEntries != nil {
+		joinMerge(record, command)
+	} else {
+		record.Merge = joinMergeStates(record.Merge, command.State)
+	}
 	record.OverlapSearch = joinOverlapSearches(record.OverlapSearch, command.OverlapSearch)
 	if search := record.OverlapSearch; record.Merge.Finished &&
 		search.GetTokenCount() == record.Merge.TokenCount && search.OverlapUnits == math.MaxUint64 {
@@ -157,10 +143,34 @@ func (shard *Shard) updateMerge(command *statev1.UpdateMerge) *statev1.ShardResu
 	return &statev1.ShardResult{}
 }
 
-// isSameKeptToken reports whether a token of version 3 is a duplicate, and command leaves its kept token unchanged.
+// joinMerge combines the state and the entries of command with those of record. It is commutative and idempotent.
+func joinMerge(record *statev1.PriorSpendRecord, command *statev1.UpdateMerge) {
+	stored, received := record.Merge, command.State
+	switch {
+	case received.TokenCount > stored.GetTokenCount():
+		record.Merge = received
+	case received.TokenCount < stored.TokenCount || !received.Finished:
+		return
+	case !stored.Finished:
+		record.Merge = received
+	default:
+		if isMergePending(stored, record.SpendEntries) {
+			// Otherwise the operator may have corrected this amount, which depends only on the policies.
+			stored.WithheldUnits = max(stored.WithheldUnits, received.WithheldUnits)
+		}
+		// Each value of the overlap bounds it, and the duplicates' spend rises through a restore.
+		stored.SpendUnits, stored.OverlapUnits = max(stored.SpendUnits, received.SpendUnits), min(stored.OverlapUnits, received.OverlapUnits)
+	}
+	if received.Finished {
+		absorbEntries(record.SpendEntries, command.DuplicateEntries)
+	}
+}
+
+// isSameKeptToken reports whether a token is a duplicate, and command leaves its kept token unchanged. It is false
+// below version 3.
 func isSameKeptToken(record *statev1.PriorSpendRecord, command *statev1.UpdateMerge) bool {
 	keptDigest := record.Merge.GetKeptDigest()
-	return record.PriorSpend != nil && len(keptDigest) > 0 && bytes.Equal(keptDigest, command.State.KeptDigest)
+	return (record.SpendEntries != nil || record.PriorSpend != nil) && len(keptDigest) > 0 && bytes.Equal(keptDigest, command.State.KeptDigest)
 }
 
 // addMergeState completes the balance of a merged token.
@@ -173,36 +183,51 @@ func (shard *Shard) addMergeState(balance *statev1.Balance) {
 		return
 	}
 	balance.ChargedPriorSpendUnits = shard.priorSpendUnits[patient.GetSlot(balance.PatientIndex)]
-	if balance.PriorSpend, balance.OverlapSearch = record.PriorSpend, record.OverlapSearch; record.PriorSpend == nil {
-		balance.DeclaredPriorSpendUnits, _ = sumPriorSpend(record)
-		balance.PriorSpend = shard.readConvertedPriorSpend(balance.PatientIndex).PriorSpend
+	if balance.SpendEntries, balance.OverlapSearch = record.SpendEntries, record.OverlapSearch; record.SpendEntries == nil {
+		shard.addMergedDeclarations(balance, record)
 		return
 	}
-	balance.DeclaredPriorSpendUnits = sumRecordPriorSpend(record).getUpperBound()
-	balance.DuplicatePriorSpendUnits = sumPersonPriorSpend(record.Merge.Duplicates, 0).units
+	units, isUnbounded := sumEntries(record.SpendEntries)
+	ownUnits, _ := sumEntries(&statev1.SpendEntrySet{
+		Entries: slices.DeleteFunc(slices.Clone(record.SpendEntries.Entries), func(entry *statev1.SpendEntry) bool {
+			return entry.Origin != originSpendID && entry.PatientIndex != balance.PatientIndex
+		}),
+	})
+	if balance.DeclaredPriorSpendUnits, balance.DuplicatePriorSpendUnits = units, units-ownUnits; isUnbounded {
+		balance.DeclaredPriorSpendUnits = math.MaxUint64
+	}
 }
 
-// loadDuplicates reads only the records of patients with an excess, because every duplicate has one.
-func (shard *Shard) loadDuplicates() error {
-	shard.duplicates, shard.tokenCounts = patient.NewSet(), map[patient.Index]uint8{}
+// loadMerges reads only the records of patients with an excess, because every token that [Shard.indexMerge] lists has one.
+func (shard *Shard) loadMerges() error {
+	shard.duplicates, shard.awaitingEntries, shard.tokenCounts = patient.NewSet(), patient.NewSet(), map[patient.Index]uint8{}
 	for _, index := range shard.withExcess.ToArray() {
 		var record statev1.PriorSpendRecord
 		encoded, _ := shard.store.Get(makePriorSpendKey(index))
 		if err := proto.Unmarshal(encoded, &record); err != nil {
 			return fmt.Errorf("decode the prior spend of index %d: %w", index, err)
 		}
-		shard.indexDuplicate(index, &record)
+		shard.indexMerge(index, &record)
 	}
 	return nil
 }
 
-func (shard *Shard) indexDuplicate(index patient.Index, record *statev1.PriorSpendRecord) {
+func (shard *Shard) indexMerge(index patient.Index, record *statev1.PriorSpendRecord) {
 	if len(record.Merge.GetKeptDigest()) > 0 {
 		shard.duplicates.Add(index)
 		shard.tokenCounts[index] = uint8(record.Merge.TokenCount)
 	} else {
 		shard.duplicates.Remove(index)
 		delete(shard.tokenCounts, index)
+	}
+	setMember(shard.awaitingEntries, index, record.Merge.GetFinished() && isMergePending(record.Merge, record.SpendEntries))
+}
+
+func setMember(set *patient.Set, index patient.Index, isMember bool) {
+	if isMember {
+		set.Add(index)
+	} else {
+		set.Remove(index)
 	}
 }
 

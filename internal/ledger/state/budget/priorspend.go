@@ -12,26 +12,28 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// Each hospital may declare what a patient has spent outside the ledger. priorsum.go combines the values into a total.
+// Prior spend is what a patient has spent outside the ledger. entries.go defines its total, and this file charges it.
 //
 // The priorSpendUnits column is the part of that total which is charged. It is less than the total if the allowance was
 // already spent or held, because the escrow invariant covers prior spend too. Such a patient has an excess and a
 // balance of zero, and whatever a hold returns is charged as prior spend at once.
 //
-// Most patients have a single value that is charged in full. The column and one bit for each declaring hospital
-// describe them. Only the others, the itemized patients, have a PriorSpendRecord, which is not kept in memory.
+// Most patients have a single entry that is charged in full, and entrycolumn.go stores it in two bytes. Only the others,
+// the itemized patients, have a PriorSpendRecord, which is not kept in memory.
 const priorSpendPrefix = 'q'
-
-// mayHaveEnrolled is always true for the operator, whose enrollments without a hospital leave no record.
-func (shard *Shard) mayHaveEnrolled(hospitalName string, index patient.Index) bool {
-	return hospitalName == "" || hasPatient(shard.hospitals.Get(hospitalName), index)
-}
 
 // writePriorSpend stores and charges record.
 func (shard *Shard) writePriorSpend(index patient.Index, record *statev1.PriorSpendRecord) {
-	shard.store.Set(makePriorSpendKey(index), statestore.Marshal(record))
-	shard.itemized.Add(index)
-	shard.indexDuplicate(index, record)
+	if record.SpendEntries != nil && shard.writeColumnEntry(index, record) {
+		if shard.itemized.CheckedRemove(index) {
+			shard.store.Delete(makePriorSpendKey(index))
+		}
+	} else {
+		shard.store.Set(makePriorSpendKey(index), statestore.Marshal(record))
+		shard.itemized.Add(index)
+	}
+	shard.indexMerge(index, record)
+	shard.indexReview(index, record)
 	totalUnits, _ := sumPriorAndMergedUnits(record)
 	shard.chargePriorSpend(index, totalUnits)
 }
@@ -47,14 +49,13 @@ func sumPriorAndMergedUnits(record *statev1.PriorSpendRecord) (totalUnits uint64
 
 // sumKnownUnits returns the declared and merged amounts of record. If isUnbounded is set, they are a lower bound.
 func sumKnownUnits(record *statev1.PriorSpendRecord) (knownUnits uint64, isUnbounded bool) {
-	if record.PriorSpend != nil {
-		total := sumRecordPriorSpend(record)
-		knownUnits, isUnbounded = total.units, len(total.unboundedHospitals) > 0
-	} else if knownUnits, isUnbounded = sumPriorSpend(record); isUnbounded {
-		knownUnits = 0
+	if record.SpendEntries != nil {
+		knownUnits, isUnbounded = sumEntries(record.SpendEntries)
+	} else {
+		knownUnits, isUnbounded = sumDeclarations(record)
 	}
 	if state := record.Merge; state != nil {
-		isUnbounded = isUnbounded || sumMergedUnits(state) == math.MaxUint64
+		isUnbounded = isUnbounded || isMergePending(state, record.SpendEntries) || sumMergedUnits(state) == math.MaxUint64
 		for _, units := range []uint64{state.SpendUnits, state.OverlapUnits, state.WithheldUnits} {
 			if units != math.MaxUint64 {
 				knownUnits = accounting.AddUnits(knownUnits, units)
@@ -100,25 +101,20 @@ func (shard *Shard) readExcess(index patient.Index) (excessUnits uint64, isUnbou
 	return knownUnits - min(knownUnits, shard.priorSpendUnits[patient.GetSlot(index)]), isUnbounded
 }
 
-// readPriorSpend returns the stored record of an itemized patient, and derives that of any other without its
-// shared values, which [Shard.readConvertedPriorSpend] adds.
+// readPriorSpend returns the stored record of an itemized patient, and derives that of any other.
 func (shard *Shard) readPriorSpend(index patient.Index) *statev1.PriorSpendRecord {
-	record := new(statev1.PriorSpendRecord)
-	if shard.itemized.Contains(index) {
+	switch {
+	case shard.itemized.Contains(index):
+		record := new(statev1.PriorSpendRecord)
 		if encoded, found := shard.store.Get(makePriorSpendKey(index)); !found || proto.Unmarshal(encoded, record) != nil {
 			panic(fmt.Sprintf("budget shard %d: the prior spend of index %d is missing or corrupt", shard.id, index))
 		}
 		return record
+	case shard.isMigrated(index):
+		return &statev1.PriorSpendRecord{SpendEntries: shard.readColumnEntries(index)}
+	default:
+		return shard.deriveDeclarations(index)
 	}
-	units := shard.priorSpendUnits[patient.GetSlot(index)]
-	for _, declarer := range shard.declarers.Select(func(row *hospital) bool { return row.patients.Contains(index) }) {
-		record.Declarations = append(record.Declarations,
-			&statev1.PriorSpendDeclaration{Hospital: declarer.name, Units: units})
-	}
-	if len(record.Declarations) == 0 {
-		record.UnattributedUnits = units
-	}
-	return record
 }
 
 func makePriorSpendKey(index patient.Index) []byte {

@@ -18,6 +18,37 @@ const (
 	raisedPositionsPrefix    = "#raised"
 )
 
+// declarationBatch accumulates the result of one command's declarations.
+type declarationBatch struct {
+	shard  *Shard
+	result *statev1.ShardResult
+	// raisedPositions has the conflicts that a retry would not find again, such as those whose person's total rose.
+	raisedPositions []uint32
+	// isForwarded is set at version 3 if the values were stated for duplicates of the tokens.
+	isForwarded bool
+}
+
+func (shard *Shard) newDeclarationBatch() *declarationBatch {
+	return &declarationBatch{shard: shard, result: &statev1.ShardResult{Enrollment: &pomonav1.EnrollPatientsResponse{}}}
+}
+
+func (batch *declarationBatch) recordRise(position int, isRaised bool) bool {
+	if isRaised {
+		batch.result.Enrollment.RaisedPriorSpendCount++
+		batch.raisedPositions = append(batch.raisedPositions, uint32(position))
+	}
+	return isRaised
+}
+
+// forwardValue lists position for forwarding if state, which may be nil, is that of a duplicate.
+func (batch *declarationBatch) forwardValue(position int, state *statev1.MergeState) (isDuplicate bool) {
+	if isDuplicate = len(state.GetKeptDigest()) > 0; isDuplicate {
+		batch.result.ForwardedPositions = append(batch.result.ForwardedPositions, uint32(position))
+		batch.result.ForwardedDigests = append(batch.result.ForwardedDigests, state.KeptDigest...)
+	}
+	return isDuplicate
+}
+
 // recordEnrollmentCounts remembers the counts of response, or restores those of the request's first application.
 // hasRaisedPositions marks a first application even if the counts are zero.
 func (shard *Shard) recordEnrollmentCounts(requestID uint64, response *pomonav1.EnrollPatientsResponse, hasRaisedPositions bool) {

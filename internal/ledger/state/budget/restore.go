@@ -42,7 +42,8 @@ func (shard *Shard) chargeGap(slot uint32, units uint64) {
 	chargedUnits := min(units, *balance)
 	*balance -= chargedUnits
 	shard.dirtyPages[slot/pageSlotCount] = true
-	// The total of an itemized patient can fall, which returns allowance, so the charge must displace it. A single value never falls.
+	// The total of an itemized patient can fall, which returns allowance, so the charge must displace it. A single value was
+	// in force throughout the gap, so the patient could not spend that part.
 	index := patient.MakeIndex(shard.id, slot)
 	if units > chargedUnits && (shard.withExcess.Contains(index) || shard.itemized.Contains(index) && shard.hasThirdVersion()) {
 		shard.priorSpendUnits[slot] -= min(units-chargedUnits, shard.priorSpendUnits[slot])

@@ -29,7 +29,9 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -71,10 +73,17 @@ type Shard struct {
 	holdsByStudy map[string][]*hold
 	latestSets   patient.SetCache[string]
 
-	// declarers has the patients whose prior spend each hospital has declared, and sharers those for which it has
-	// declared it as shared. Neither applies to itemized patients. itemized and withExcess are as in priorspend.go.
-	declarers, sharers   *statestore.Table[string, *hospital]
+	// itemized and withExcess are as in priorspend.go, and entryColumn as in entrycolumn.go.
 	itemized, withExcess *patient.Set
+	entryColumn          entryColumn
+	// withUnboundedEntry and withPossibleRepeat have the persons to review. See correction.go.
+	withUnboundedEntry, withPossibleRepeat *patient.Set
+	// migratedSlotCount is as in ShardRecord. awaitingEntries has the kept tokens whose finished merge is pending.
+	migratedSlotCount uint32
+	awaitingEntries   *patient.Set
+	// Until the migration, declarers has the patients whose prior spend each hospital has declared, and sharers those for
+	// which it has declared it as shared. Neither applies to itemized patients.
+	declarers, sharers *statestore.Table[string, *hospital]
 	// duplicates has the tokens that are merged into another. It is derived from their records.
 	duplicates *patient.Set
 	// tokenCounts has the MergeState.TokenCount of each of duplicates.
@@ -131,7 +140,14 @@ func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.Shard
 	case *statev1.ShardCommand_WithdrawPatients:
 		return shard.withdrawPatients(operation.WithdrawPatients)
 	case *statev1.ShardCommand_DeclarePriorSpend:
-		return shard.declareForKeptTokens(operation.DeclarePriorSpend)
+		if !shard.hasFourthVersion() {
+			return shard.declareForKeptTokens(operation.DeclarePriorSpend)
+		}
+		return shard.declareForwardedEntries(operation.DeclarePriorSpend)
+	case *statev1.ShardCommand_CorrectPriorSpend:
+		return shard.correctPriorSpend(operation.CorrectPriorSpend)
+	case *statev1.ShardCommand_MigratePriorSpend:
+		return shard.migratePriorSpend()
 	case *statev1.ShardCommand_RestoreShard:
 		return shard.restoreShard(operation.RestoreShard)
 	default:
@@ -158,6 +174,12 @@ func (shard *Shard) answerQuery(query *statev1.ShardQuery) *statev1.ShardResult 
 		return result
 	case *statev1.ShardQuery_GetStudySpends:
 		return shard.getStudySpends(operation.GetStudySpends)
+	case *statev1.ShardQuery_GetPriorSpend:
+		return shard.getPriorSpend(operation.GetPriorSpend)
+	case *statev1.ShardQuery_ListPriorSpendReviews:
+		return shard.listPriorSpendReviews(operation.ListPriorSpendReviews)
+	case *statev1.ShardQuery_GetMigrationProgress:
+		return shard.getMigrationProgress(operation.GetMigrationProgress)
 	case *statev1.ShardQuery_GetHold:
 		return shard.getHold(operation.GetHold)
 	case *statev1.ShardQuery_ListBudgets:
@@ -180,6 +202,14 @@ func (shard *Shard) answerQuery(query *statev1.ShardQuery) *statev1.ShardResult 
 	default:
 		return reject(apierror.InvalidArgument, "shard query has no known operation")
 	}
+}
+
+func (shard *Shard) hasThirdVersion() bool {
+	return versioned.HasEntered(shard.store, clusterversion.Third)
+}
+
+func (shard *Shard) hasFourthVersion() bool {
+	return versioned.HasEntered(shard.store, clusterversion.Fourth)
 }
 
 func reject(reason pomonav1.ErrorReason, format string, arguments ...any) *statev1.ShardResult {

@@ -20,8 +20,9 @@ import (
 //	"p" page:8           per slot: digest:16, policy ID:1, prior spend:8
 //	"b" page:8           per slot: remaining units:8
 //	"o" hospital name    HospitalRecord
-//	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared (cluster version 2)
+//	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared (cluster versions 2 and 3)
 //	"e" hospital name    the same for prior spend that it declared as shared (cluster version 3)
+//	"i", "j"             single entries of prior spend (cluster version 4); see entrycolumn.go
 //	"q" slot:8           PriorSpendRecord (cluster version 2)
 //	"m" policy ID:1      a patient set; see mergedpolicy.go (cluster version 3)
 //	"h" hold key:8       Reserve, with the admitted patients as its set or its delta; see roundset.go
@@ -134,6 +135,13 @@ func (shard *Shard) loadState() (err error) {
 	if shard.withExcess, err = patient.DecodeSet(header.ExcessPatientSet); err != nil {
 		return fmt.Errorf("decode the patients with excess prior spend: %w", err)
 	}
+	shard.migratedSlotCount = header.MigratedSlotCount
+	if shard.withUnboundedEntry, err = patient.DecodeSet(header.UnboundedPatientSet); err != nil {
+		return fmt.Errorf("decode the patients with unbounded prior spend: %w", err)
+	}
+	if shard.withPossibleRepeat, err = patient.DecodeSet(header.MayRepeatPatientSet); err != nil {
+		return fmt.Errorf("decode the patients whose prior spend may be repeated: %w", err)
+	}
 	declarerCodec := hospitalCodec
 	declarerCodec.Prefix = 'd'
 	if shard.declarers, err = statestore.OpenTable(shard.store, declarerCodec); err != nil {
@@ -152,7 +160,8 @@ func (shard *Shard) loadState() (err error) {
 	if shard.studies, err = statestore.OpenTable(shard.store, studyCodec); err != nil {
 		return err
 	}
-	return errors.Join(shard.loadDuplicates(), shard.loadDuplicatePolicies(), shard.loadRoundHolds(), shard.loadColumns(int(header.PatientCount)))
+	return errors.Join(shard.loadMerges(), shard.loadDuplicatePolicies(), shard.loadRoundHolds(), shard.entryColumn.load(shard.store),
+		shard.loadColumns(int(header.PatientCount)))
 }
 
 func (shard *Shard) loadColumns(patientCount int) error {
@@ -191,6 +200,9 @@ func (shard *Shard) Flush() {
 		ItemizedPatientSet:  patient.EncodeSet(shard.itemized),
 		ExcessPatientSet:    patient.EncodeSet(shard.withExcess),
 		RecentEnrollments:   shard.recentEnrollments,
+		MigratedSlotCount:   shard.migratedSlotCount,
+		UnboundedPatientSet: patient.EncodeSet(shard.withUnboundedEntry),
+		MayRepeatPatientSet: patient.EncodeSet(shard.withPossibleRepeat),
 	}
 	for _, policy := range shard.policies {
 		if policy != nil {
@@ -201,6 +213,7 @@ func (shard *Shard) Flush() {
 	shard.hospitals.Flush()
 	shard.declarers.Flush()
 	shard.sharers.Flush()
+	shard.entryColumn.flush(shard.store)
 	shard.holds.Flush()
 	shard.cursors.Flush()
 	shard.studies.Flush()

@@ -20,6 +20,7 @@ func (account *account) checkShardCommand(shard uint32, encodedCommand, encodedR
 	switch {
 	case command.GetReserve() != nil:
 		err = account.applyReserve(shard, command.GetReserve(), result)
+	case command.GetCorrectPriorSpend() != nil && slices.Contains(expectedCorrectionReasons, result.Error.GetReason()):
 	case result.Error != nil:
 		err = fmt.Errorf("{%v} was rejected: %v", command, result.Error)
 	case command.GetEnroll() != nil:
@@ -28,8 +29,11 @@ func (account *account) checkShardCommand(shard uint32, encodedCommand, encodedR
 		account.shards[shard].findPatient(command.GetWithdrawConsent().TokenDigest).isWithdrawn = true
 	case command.GetUpdateMerge() != nil:
 		err = account.applyMergeUpdate(command.GetUpdateMerge())
-	default:
+	case command.GetSettle() != nil:
 		err = account.applySettle(shard, command.GetSettle())
+	}
+	if err == nil && command.GetReserve() == nil && command.GetSettle() == nil {
+		err = account.readLaterSpend(shard, machine)
 	}
 	if err == nil {
 		err = account.shards[shard].compareStatements(machine)

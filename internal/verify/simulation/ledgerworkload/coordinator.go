@@ -139,7 +139,7 @@ func (workload *workload) readBudget(enrolled *patientAccount) {
 		if budget, err := protocol.ReadBalance(ctx, patient.GetShard(enrolled.index), query); err == nil {
 			if budget.RemainingUnits > maxRemainingUnits {
 				workload.run.Fail(fmt.Errorf("patient %#x reads {%v}, above %d", enrolled.index, budget, maxRemainingUnits))
-			} else if budget.Merge == nil {
+			} else if budget.Merge == nil && len(enrolled.proposedUnits) == 0 {
 				workload.account.checkBudgetRead(enrolled, spentUnitsAtStart, budget)
 				workload.run.Fail(read.checkAnswer(budget))
 			}

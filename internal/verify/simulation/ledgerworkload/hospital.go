@@ -2,6 +2,7 @@ package ledgerworkload
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,18 @@ const tokensPerShard = 8
 
 // capacityUnits is indexed by policy ID. A few transactions exhaust the second policy.
 var capacityUnits = []uint64{120, 30}
+
+// tokensByShard has tokensPerShard tokens for each shard.
+var tokensByShard = func() (tokens [shardCount][]patient.Token) {
+	for number, tokenCount := uint64(1), 0; tokenCount < shardCount*tokensPerShard; number++ {
+		var token patient.Token
+		binary.BigEndian.PutUint64(token[:], number)
+		if shard := token.GetDigest().GetShard(shardCount); len(tokens[shard]) < tokensPerShard {
+			tokens[shard], tokenCount = append(tokens[shard], token), tokenCount+1
+		}
+	}
+	return tokens
+}()
 
 func (workload *workload) startHospitals() {
 	for _, shard := range allShards {
@@ -46,17 +59,19 @@ func (workload *workload) startHospitals() {
 	})
 }
 
-// enrollPatients often names enrolled patients again, with another policy and prior spend.
+// enrollPatients often names enrolled patients again, with another policy or hospital. All state the same shared prior
+// spend for a token, so it counts once. It is even, and so equals no value of priorspend.go.
 func (workload *workload) enrollPatients(shard uint32) {
 	random := workload.run.Random
 	policyID := random.Uint32N(uint32(len(capacityUnits)))
 	enroll := &statev1.Enroll{
-		Hospital: fmt.Sprint("hospital-", random.IntN(2)), RequestId: workload.makeID(),
+		Hospital: fmt.Sprint("hospital-", random.IntN(2)), RequestId: workload.makeID(), MergesPriorSpend: true, SharesPriorSpend: true,
 		Policy: &pomonav1.Policy{Id: policyID, CapacityUnits: capacityUnits[policyID]},
 	}
 	for range 3 {
-		enroll.TokenDigests = append(enroll.TokenDigests, makeDigest(shard, random.IntN(tokensPerShard))...)
-		enroll.PriorSpendUnits = append(enroll.PriorSpendUnits, random.Uint64N(10))
+		number := random.IntN(tokensPerShard)
+		digest := tokensByShard[shard][number].GetDigest()
+		enroll.TokenDigests, enroll.PriorSpendUnits = append(enroll.TokenDigests, digest[:]...), append(enroll.PriorSpendUnits, uint64(number&^1))
 	}
 	workload.proposeToShard(shard, enroll, ignoreResult)
 }

@@ -2,7 +2,6 @@ package ledgerworkload
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -19,7 +18,7 @@ import (
 
 const catalogGroupID = shardCount + decisionGroupCount
 
-// MakeMergeConfig is [MakeConfig] with the catalog, and an operator who merges patients.
+// MakeMergeConfig is [MakeConfig] with the catalog, and an operator who merges patients and corrects prior spend.
 func MakeMergeConfig(seed uint64) simulation.Config {
 	config := MakeConfig(seed)
 	config.Workload = mergeWorkload{config.Workload.(*workload)}
@@ -27,13 +26,6 @@ func MakeMergeConfig(seed uint64) simulation.Config {
 		return catalog.Open(store)
 	})
 	return config
-}
-
-// makeDigest returns a digest that belongs to shard.
-func makeDigest(shard uint32, number int) []byte {
-	digest := make([]byte, patient.DigestSize)
-	binary.LittleEndian.PutUint32(digest, shardCount*uint32(number)+shard)
-	return digest
 }
 
 type mergeWorkload struct{ *workload }
@@ -47,6 +39,7 @@ func (workload mergeWorkload) CheckCommand(id uint32, command, result []byte, ma
 
 func (workload mergeWorkload) Start(run *simulation.Simulation) {
 	workload.workload.Start(run)
+	workload.startPriorSpend()
 	workload.scheduleRepeatedly(time.Second, func() bool {
 		if patients := workload.account.listPatients(); len(patients) > 1 && !workload.isDraining() {
 			positions := run.Random.Perm(len(patients))
@@ -117,13 +110,14 @@ type mergeAccount struct {
 	duplicateUnits, withheldUnits, overlapUnits uint64
 	// duplicatePolicyIDs are the policies whose ceilings also bind a kept token.
 	duplicatePolicyIDs []uint32
+	laterSpendAccount
 }
 
 func (merged *mergeAccount) getMergedUnits() uint64 {
 	if merged.tokenCount > 0 && !merged.isFinished {
 		return math.MaxUint64
 	}
-	return merged.duplicateUnits + merged.withheldUnits + merged.overlapUnits
+	return merged.duplicateUnits + merged.withheldUnits + merged.overlapUnits + merged.laterUnits
 }
 
 func (enrolled *patientAccount) findKept() *patientAccount {

@@ -12,7 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
-// From version 3, a person's prior spend is a function of the set of values that were declared, so neither their order
+// At version 3, a person's prior spend is a function of the set of values that were declared, so neither their order
 // nor a repetition matters. [addPriorValue] maintains a token's set, and [sumPersonPriorSpend] is the function:
 //
 //   - A hospital's highest value stands, and different hospitals' values are added.
@@ -55,18 +55,6 @@ func comparePriorValues(first, second *statev1.PriorSpendValue) int {
 		cmp.Compare(first.Hospital, second.Hospital), cmp.Compare(first.DuplicateCount, second.DuplicateCount),
 		cmp.Compare(first.Order, second.Order), cmp.Compare(first.Units, second.Units),
 		compareBools(first.Shared, second.Shared))
-}
-
-// compareBools orders false before true.
-func compareBools(first, second bool) int {
-	switch {
-	case first == second:
-		return 0
-	case second:
-		return -1
-	default:
-		return 1
-	}
 }
 
 // rangeValue is a value for the tokens from firstPosition to lastPosition of a person. The catalog appends a

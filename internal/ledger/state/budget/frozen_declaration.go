@@ -7,34 +7,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// This file applies declarations of prior spend from version 3, for imports, forwarded values and restores alike.
-// priorsum.go combines the values, and priorspend.go charges their total.
-
-func (shard *Shard) hasThirdVersion() bool {
-	return versioned.HasEntered(shard.store, clusterversion.Third)
-}
-
-// declarationBatch accumulates the result of one command's declarations.
-type declarationBatch struct {
-	shard  *Shard
-	result *statev1.ShardResult
-	// raisedPositions has the conflicts that a retry would not find again, such as those whose person's total rose.
-	raisedPositions []uint32
-	// isForwarded is set if the values were stated for duplicates of the tokens.
-	isForwarded bool
-}
-
-func (shard *Shard) newDeclarationBatch() *declarationBatch {
-	return &declarationBatch{shard: shard, result: &statev1.ShardResult{Enrollment: &pomonav1.EnrollPatientsResponse{}}}
-}
+// The files named frozen_*.go have the prior spend of cluster versions 1 to 3. Stored logs must replay as they did, so
+// their behavior never changes. A shard runs them until it has entered version 4 and migration.go has converted its slots.
+//
+// This file applies declarations at version 3, for imports, forwarded values and restores alike. frozen_priorsum.go
+// combines the values. A patient with a single value that is charged in full has only the priorSpendUnits column, and
+// one bit for each declaring hospital.
 
 // declareValue applies a positive value to an enrolled patient, or lists it for forwarding if that is a duplicate.
 func (batch *declarationBatch) declareValue(position int, slot uint32, value *statev1.PriorSpendValue) (isConflict bool) {
@@ -140,23 +123,6 @@ func (batch *declarationBatch) recordDuplicateCount(position int, record *statev
 	response.DuplicateCounts[position] = duplicateCount
 }
 
-func (batch *declarationBatch) recordRise(position int, isRaised bool) bool {
-	if isRaised {
-		batch.result.Enrollment.RaisedPriorSpendCount++
-		batch.raisedPositions = append(batch.raisedPositions, uint32(position))
-	}
-	return isRaised
-}
-
-// forwardValue lists position for forwarding if state, which may be nil, is that of a duplicate.
-func (batch *declarationBatch) forwardValue(position int, state *statev1.MergeState) (isDuplicate bool) {
-	if isDuplicate = len(state.GetKeptDigest()) > 0; isDuplicate {
-		batch.result.ForwardedPositions = append(batch.result.ForwardedPositions, uint32(position))
-		batch.result.ForwardedDigests = append(batch.result.ForwardedDigests, state.KeptDigest...)
-	}
-	return isDuplicate
-}
-
 func countDuplicates(state *statev1.MergeState) uint32 { return max(state.GetTokenCount(), 1) - 1 }
 
 // isMergedValue reports whether the hospital declared the units of value for one of the tokens before the latest merge.
@@ -209,11 +175,6 @@ func (shard *Shard) storeInColumn(index patient.Index, value *statev1.PriorSpend
 	}
 	modifyHospital(table, value.Hospital).patients.Add(index)
 	return true
-}
-
-// hasPatient accepts a nil row.
-func hasPatient(row *hospital, index patient.Index) bool {
-	return row != nil && row.patients.Contains(index)
 }
 
 func isInAnyRow(table *statestore.Table[string, *hospital], index patient.Index) bool {
@@ -312,7 +273,7 @@ func (shard *Shard) recordSourceHospitals(index patient.Index, hospitalName stri
 	}
 }
 
-// declareForKeptTokens executes a DeclarePriorSpend.
+// declareForKeptTokens executes a DeclarePriorSpend at version 3.
 func (shard *Shard) declareForKeptTokens(command *statev1.DeclarePriorSpend) *statev1.ShardResult {
 	digests, err := splitDigests(command.TokenDigests)
 	if err != nil {
@@ -385,4 +346,41 @@ func (shard *Shard) ReplayDeclaration(declared Declaration) (keptDigest []byte) 
 
 func (declared Declaration) makeValue() *statev1.PriorSpendValue {
 	return &statev1.PriorSpendValue{Hospital: declared.Hospital, Units: declared.Units, Order: declared.Order, Shared: declared.IsShared}
+}
+
+// mayHaveEnrolled is always true for the operator, whose enrollments without a hospital leave no record.
+func (shard *Shard) mayHaveEnrolled(hospitalName string, index patient.Index) bool {
+	return hospitalName == "" || hasPatient(shard.hospitals.Get(hospitalName), index)
+}
+
+// hasPatient accepts a nil row.
+func hasPatient(row *hospital, index patient.Index) bool {
+	return row != nil && row.patients.Contains(index)
+}
+
+// deriveDeclarations returns the record of a patient who is not itemized, without the shared values that
+// [Shard.readConvertedPriorSpend] adds.
+func (shard *Shard) deriveDeclarations(index patient.Index) *statev1.PriorSpendRecord {
+	record := new(statev1.PriorSpendRecord)
+	units := shard.priorSpendUnits[patient.GetSlot(index)]
+	for _, declarer := range shard.declarers.Select(func(row *hospital) bool { return row.patients.Contains(index) }) {
+		record.Declarations = append(record.Declarations,
+			&statev1.PriorSpendDeclaration{Hospital: declarer.name, Units: units})
+	}
+	if len(record.Declarations) == 0 {
+		record.UnattributedUnits = units
+	}
+	return record
+}
+
+// sumDeclarations returns the declared total of a record of version 2 or 3. If isUnbounded is set, it is a lower bound.
+func sumDeclarations(record *statev1.PriorSpendRecord) (knownUnits uint64, isUnbounded bool) {
+	if record.PriorSpend != nil {
+		total := sumRecordPriorSpend(record)
+		return total.units, len(total.unboundedHospitals) > 0
+	}
+	if knownUnits, isUnbounded = sumPriorSpend(record); isUnbounded {
+		return 0, true
+	}
+	return knownUnits, false
 }

@@ -1,0 +1,144 @@
+package budget
+
+import (
+	"math"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/patient"
+)
+
+// This file adds the values of an import to the patients' entries.
+//
+// A value for a duplicate is stored at that token, and the coordinator forwards it to the kept token before it answers.
+// The merge may read the duplicate before or after that. Either way the kept token gets the value, under the same ID.
+
+// spendSource is what all values of one command have in common.
+type spendSource struct {
+	hospital, spendID string
+	order             uint32
+	isShared          bool
+	// templateNumber is zero until the command's first use of the column.
+	templateNumber uint16
+}
+
+func newSpendSource(hospitalName, spendID string, order uint32, isShared bool) *spendSource {
+	return &spendSource{hospital: hospitalName, spendID: spendID, order: order, isShared: isShared && spendID == ""}
+}
+
+// makeEntry returns the entry for a value that was stated for the token at namedIndex.
+func (source *spendSource) makeEntry(namedIndex patient.Index, units uint64) *statev1.SpendEntry {
+	values := []*statev1.SpendValue{{Units: units, Order: source.order, Shared: source.isShared}}
+	if source.spendID != "" {
+		return &statev1.SpendEntry{Origin: originSpendID, SpendId: source.spendID, Values: values}
+	}
+	return &statev1.SpendEntry{Hospital: source.hospital, PatientIndex: namedIndex, Values: values}
+}
+
+// declarationEffect is the result of one value.
+type declarationEffect struct {
+	// keptDigest is set for a duplicate, whose other fields are not.
+	keptDigest []byte
+	// isRaised reports that the person's total rose, and isUnbounded that the value's entry is unbounded.
+	isRaised, isUnbounded bool
+	// isConflict reports that the entry has another value, or that the person is overspent. Unlike isRaised, it is the
+	// same for a retry.
+	isConflict bool
+}
+
+// declareEntry adds positive units, which were stated for the token at namedIndex, to the token at index.
+func (shard *Shard) declareEntry(index patient.Index, source *spendSource, namedIndex patient.Index, units uint64) declarationEffect {
+	slot := patient.GetSlot(index)
+	// The first entry of a patient, and its repetition, allocate nothing.
+	if namedIndex == index && source.order >= shard.getOrder(slot) && !shard.itemized.Contains(index) {
+		if source.templateNumber == 0 {
+			source.templateNumber = shard.entryColumn.internTemplate(shard.store, source.makeEntry(index, units))
+		}
+		switch number := shard.entryColumn.getNumber(slot); {
+		case source.templateNumber == 0:
+		case number == source.templateNumber && units == shard.priorSpendUnits[slot]:
+			return declarationEffect{}
+		case number == 0 && units <= *shard.getMutableBalance(slot):
+			shard.entryColumn.setNumber(slot, source.templateNumber)
+			shard.chargePriorSpend(index, units)
+			return declarationEffect{isRaised: true}
+		}
+	}
+
+	record := shard.readPriorSpend(index)
+	set, added := record.SpendEntries, source.makeEntry(namedIndex, units)
+	previousUnits, wasUnbounded := sumEntries(set)
+	if stored := findEntry(set, added); !slices.Contains(stored.GetReplacedUnits(), units) {
+		// After a merge, hospitals list the kept token in place of the duplicate, often with the duplicate's value.
+		added.MayRepeat = record.Merge != nil && added.Origin == originHospital
+		addImportedEntry(set, source.hospital, namedIndex, added)
+		shard.writePriorSpend(index, record)
+	}
+	if keptDigest := record.Merge.GetKeptDigest(); len(keptDigest) > 0 {
+		return declarationEffect{keptDigest: keptDigest}
+	}
+	totalUnits, isUnbounded := sumEntries(set)
+	entry := findEntry(set, added)
+	return declarationEffect{
+		isRaised: totalUnits > previousUnits || isUnbounded && !wasUnbounded, isUnbounded: isEntryUnbounded(entry, set.Order),
+		isConflict: getEntryUnits(entry) != units || isUnbounded || shard.exceedsAllowance(index, record),
+	}
+}
+
+// exceedsAllowance reports whether the person is overspent even if every hold is released, or a merge has no bound.
+func (shard *Shard) exceedsAllowance(index patient.Index, record *statev1.PriorSpendRecord) bool {
+	excessUnits, _ := shard.readExcess(index)
+	if excessUnits > 0 {
+		for _, held := range shard.holdIndex.listHolds(index) {
+			excessUnits -= min(excessUnits, held.record.CostUnits[shard.policyIDs[patient.GetSlot(index)]])
+		}
+	}
+	return excessUnits > 0 || record.Merge.GetSpendUnits() == math.MaxUint64 || record.Merge.GetOverlapUnits() == math.MaxUint64
+}
+
+// recordEffect adds to the result the effect of the value at position, which was stated for the token at namedIndex.
+func (batch *declarationBatch) recordEffect(position int, namedIndex patient.Index, effect declarationEffect) (isConflict bool) {
+	result := batch.result
+	if batch.forwardValue(position, &statev1.MergeState{KeptDigest: effect.keptDigest}) {
+		result.ForwardedNamedIndexes = append(result.ForwardedNamedIndexes, namedIndex)
+	}
+	if effect.isUnbounded {
+		result.Enrollment.UnboundedPositions = append(result.Enrollment.UnboundedPositions, uint32(position))
+	}
+	return batch.recordRise(position, effect.isRaised) || effect.isConflict
+}
+
+// declareForwardedEntries executes a DeclarePriorSpend.
+func (shard *Shard) declareForwardedEntries(command *statev1.DeclarePriorSpend) *statev1.ShardResult {
+	digests, err := splitDigests(command.TokenDigests)
+	switch {
+	case err != nil:
+		return reject(apierror.InvalidArgument, "%v", err)
+	case len(command.PriorSpendUnits) != len(digests) || slices.Contains(command.PriorSpendUnits, 0):
+		return reject(apierror.InvalidArgument, "prior_spend_units has %d values, expected a positive one for each of %d tokens",
+			len(command.PriorSpendUnits), len(digests))
+	case len(command.NamedIndexes) != len(digests):
+		return reject(apierror.Unavailable, "named_indexes has %d values for %d tokens: a duplicate's shard has not entered version 4 yet",
+			len(command.NamedIndexes), len(digests))
+	}
+	if rejection := shard.checkMigration(); rejection != nil {
+		return rejection
+	}
+	batch, source := shard.newDeclarationBatch(), newSpendSource(command.Hospital, command.SpendId, command.Order, command.SharesPriorSpend)
+	response := batch.result.Enrollment
+	for position, digest := range digests {
+		var effect declarationEffect
+		if index, found := shard.findPatient(digest, ""); found {
+			effect = shard.declareEntry(index, source, command.NamedIndexes[position], command.PriorSpendUnits[position])
+		} else {
+			// An earlier version's restore has lost this token. Once it is enrolled, its merge reads the value at the duplicate.
+			effect.keptDigest = shard.readLostPatient(digest).Merge.GetKeptDigest()
+		}
+		if batch.recordEffect(position, command.NamedIndexes[position], effect) {
+			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
+		}
+	}
+	batch.recordRequest(command.RequestId, len(digests))
+	return batch.result
+}

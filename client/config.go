@@ -33,7 +33,6 @@ type Deployment struct {
 	shared    *agent.Shared
 	// parsedSequence is that of the manifest that the caller already has.
 	parsedSequence uint64
-	loadPinOnce    sync.Once
 	// source is set by LoadConfig, and sourceCertificatePEM is the certificate that it returned.
 	source               *config.Config
 	sourceCertificatePEM []byte
@@ -46,7 +45,6 @@ func (deployment *Deployment) EncodeManifest() []byte {
 
 // ParseDeployment verifies the content of a manifest file. An Agent or Ledger of the result stores each newer manifest, and
 // resumes from it after a restart: in Config.AccountDirectory, or else pomona in [os.UserConfigDir].
-// The first one also stores the ledger's identity there, so that a second ledger refuses the program.
 func ParseDeployment(manifestJSON []byte) (*Deployment, error) {
 	manifest, err := identity.ParseManifest(manifestJSON)
 	if err != nil {
@@ -61,6 +59,15 @@ func newDeployment(manifests *identity.ManifestStore) (*Deployment, error) {
 		return nil, err
 	}
 	return &Deployment{manifests: manifests, shared: shared, parsedSequence: manifests.GetManifest().Sequence}, nil
+}
+
+// findSource returns the configuration that deployment was loaded from, if certificatePEM is the one that it had then.
+// deployment may be nil.
+func (deployment *Deployment) findSource(certificatePEM []byte) *config.Config {
+	if deployment == nil || !bytes.Equal(certificatePEM, deployment.sourceCertificatePEM) {
+		return nil
+	}
+	return deployment.source
 }
 
 // Config says who the caller is and where the cluster is. Fill it in, or call [LoadConfig].
@@ -108,6 +115,8 @@ type Config struct {
 
 	// approvals is set by LoadConfig for a file with the table [agent], and applies even if Deployment is replaced.
 	approvals *approval.Store
+	// loaded is the Deployment that LoadConfig returned. Its certificate is reloaded even if Deployment is replaced.
+	loaded *Deployment
 }
 
 // LoadConfig reads the TOML configuration file at path, or at $POMONA_CONFIG if path is empty.
@@ -139,6 +148,7 @@ func LoadConfig(path string) (Config, error) {
 		AccountDirectory: agentTable.AccountDirectory,
 		StrictAccount:    agentTable.StrictAccount,
 		approvals:        approvals,
+		loaded:           deployment,
 	}, nil
 }
 
@@ -150,7 +160,7 @@ func (config Config) parseIdentity() (*identity.Identity, error) {
 	if len(config.LedgerAddresses) == 0 {
 		return nil, errors.New("Config.LedgerAddresses is empty, expected a list of HOST:PORT")
 	}
-	if source := config.Deployment.source; source != nil && bytes.Equal(config.CertificatePEM, config.Deployment.sourceCertificatePEM) {
+	if source := config.Deployment.findSource(config.CertificatePEM); source != nil {
 		return source.Identity, nil
 	}
 	if err := config.Deployment.adoptStoredManifest(config.getManifestPath()); err != nil {
@@ -161,15 +171,20 @@ func (config Config) parseIdentity() (*identity.Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("Config.CertificatePEM with PrivateKeyPEM: %w", err)
 	}
-	config.Deployment.loadLedgerPin(config)
 	return identity.NewIdentity(manifests, credential), nil
 }
 
 // followIdentity keeps the manifest current, and a certificate that came from a file.
-func (config Config) followIdentity(ctx context.Context, dialer *transport.Dialer, isCurrent func(uint64) bool) {
-	var storing sync.WaitGroup
-	defer storing.Wait()
-	storing.Go(func() { config.storeManifests(ctx) })
+func (config Config) followIdentity(ctx context.Context, local *identity.Identity, dialer *transport.Dialer, isCurrent func(uint64) bool) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { config.storeManifests(ctx) })
+	if source := config.loaded.findSource(config.CertificatePEM); source != nil && source.Identity != local {
+		// The caller shares another Deployment, whose follower does not watch the caller's own files.
+		files := *source
+		files.Identity = local
+		running.Go(func() { rotation.NewFollower(&files, config.Logger).Run(ctx) })
+	}
 	follower := rotation.Follower{
 		Manifests: config.Deployment.manifests, Files: config.Deployment.source, Logger: config.Logger, IsCurrent: isCurrent,
 	}
@@ -215,7 +230,7 @@ func (config Config) buildAgentOptions() (agent.Options, error) {
 		Dialer:    dialer,
 		Ledger:    ledgerclient.New(dialer, config.LedgerAddresses),
 		FollowIdentity: func(ctx context.Context, isCurrent func(uint64) bool) {
-			config.followIdentity(ctx, dialer, isCurrent)
+			config.followIdentity(ctx, local, dialer, isCurrent)
 		},
 		RelayAddresses:   config.RelayAddresses,
 		WrapTransport:    config.WrapTransport,

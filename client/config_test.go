@@ -1,13 +1,16 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -42,16 +45,22 @@ func TestSharedDeploymentKeepsRevocations(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: only the files of Deployment.source are reloaded.
 func TestSharedDeploymentReloadsCertificates(t *testing.T) {
 	deployment := identitytest.NewDeployment(t, identity.DeploymentOptions{})
 	first, second := loadAgentConfig(t, deployment, "client/hospital-0/agent"), loadAgentConfig(t, deployment, "client/hospital-1/agent")
 	source := second.Deployment.source
 	second.Deployment = first.Deployment
-	local, renewed := testutil.Must(second.parseIdentity()), identitytest.IssueIdentity(t, deployment, "client/hospital-1/agent").GetCredential()
-	testutil.RequireNoError(t, source.Identity.ReplaceCredential(renewed))
-	if local.GetCredential() == renewed {
-		t.Fatal("the agent has the renewed certificate: make this the expected result and delete the known issue")
-	}
-	t.Skip("expected failure: the agent keeps its first certificate")
+	options, renewed := testutil.Must(second.buildAgentOptions()), identitytest.IssueIdentity(t, deployment, "client/hospital-1/agent").GetCredential()
+	var following sync.WaitGroup
+	t.Cleanup(following.Wait)
+	following.Go(func() { options.FollowIdentity(t.Context(), nil) })
+
+	testutil.RequireNoError(t, os.WriteFile(source.PrivateKeyPath, renewed.EncodePrivateKeyPEM(), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(source.CertificatePath, renewed.EncodeCertificatePEM(), 0o600))
+	successor := identitytest.SignSuccessor(t, deployment, identitytest.RevokePrincipal("ledger/1"))
+	testutil.RequireNoError(t, first.Deployment.manifests.AdoptManifest(successor))
+	testutil.WaitUntil(t, "the agent has the renewed certificate, and its own file has the shared manifest", func() bool {
+		return bytes.Equal(options.Identity.GetCredential().EncodeCertificatePEM(), renewed.EncodeCertificatePEM()) &&
+			testutil.Must(config.ReadManifest(source.ManifestPath)).Sequence == successor.Sequence
+	})
 }

@@ -36,7 +36,7 @@ func NewLedger(config Config) (*Ledger, error) {
 	service := ledgerclient.New(dialer, config.LedgerAddresses)
 	ctx, stopFollowing := context.WithCancel(context.Background())
 	hasAgent := func(uint64) bool { return config.Deployment.shared.HasAgent(local.GetPrincipal().Hospital) }
-	go config.followIdentity(ctx, dialer, hasAgent)
+	go config.followIdentity(ctx, local, dialer, hasAgent)
 	// This error also fails NewAgent, so there is then no account in which to record tokens.
 	accountDirectory, _ := config.getAccountDirectory(local.GetPrincipal().Role)
 	tokenAccount := newTokenAccount(accountDirectory, config.AccountDirectory == "", local)

@@ -40,20 +40,6 @@ func (deployment *Deployment) adoptStoredManifest(path string) error {
 	return nil
 }
 
-// loadLedgerPin stores the ledger's identity in the directory of the first caller, because a pin's storage must be set
-// before its first use. A caller with synthetic patients stores none in the user's configuration directory.
-func (deployment *Deployment) loadLedgerPin(caller Config) {
-	deployment.loadPinOnce.Do(func() {
-		path, isSynthetic := caller.getManifestPath(), caller.DiscardAccount || caller.DiscardReceipts
-		if path == "" || isSynthetic && cmp.Or(caller.AccountDirectory, caller.ReceiptDirectory) == "" {
-			return
-		}
-		// If this fails, the pin's first write logs a warning.
-		_ = os.MkdirAll(filepath.Dir(path), 0o700)
-		config.LoadLedgerPin(deployment.manifests, path)
-	})
-}
-
 // storeManifest saves the current manifest, if it is newer than the parsed one.
 func (config Config) storeManifest() {
 	path, manifest := config.getManifestPath(), config.Deployment.manifests.GetManifest()

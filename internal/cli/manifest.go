@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,7 +127,7 @@ func checkDigestFlag(text string, actual identity.Digest) error {
 
 func (app *application) newManifestSignCommand() *cobra.Command {
 	var keyPath, manifestPath, digestText string
-	var isAbandoning bool
+	var isAbandoning, replacesLedger bool
 	command := &cobra.Command{
 		Use:   "sign FILE --key FILE --digest DIGEST",
 		Short: "Add a trustee's signature to a draft",
@@ -144,7 +145,7 @@ The key's .signed file remembers the last draft, because signing two with the sa
 			if err := checkDigestFlag(digestText, draft.ComputeDigest()); err != nil {
 				return err
 			}
-			if err := draft.CheckDraftAge(time.Now()); err != nil {
+			if err := cmp.Or(draft.CheckDraftAge(time.Now()), checkLedgerReplacement(draft, replacesLedger)); err != nil {
 				return err
 			}
 			if draft.Previous != nil {
@@ -177,6 +178,8 @@ The key's .signed file remembers the last draft, because signing two with the sa
 	command.Flags().StringVar(&digestText, "digest", "", "`DIGEST` of the reviewed draft")
 	command.Flags().BoolVar(&isAbandoning, "abandon-previous", false,
 		"sign although this key signed another draft with this number, which never got a quorum or is over 7 days old")
+	command.Flags().BoolVar(&replacesLedger, "replace-ledger", false,
+		"sign although the draft names another ledger than its predecessor, whose ledger is destroyed and never charged a patient")
 	addManifestFlag(command, &manifestPath)
 	requireFlags(command, "key", "digest")
 	return command
@@ -287,8 +290,8 @@ other hospitals, and not only from the operator.
 
 A descendant that was drafted over 7 days ago needs --in-force. If it came into force only now, the audit log
 of the days since would never verify again. On the file of a ledger node, an aggregator or 'pomona init',
-so does one that removes a trustee whom a charged round may need, or that revokes by name that ledger node or
-a majority of a group.`,
+so does one that removes a trustee whom a charged round may need, that names another ledger, or that revokes by
+name that ledger node or a majority of a group.`,
 		Args: requireFiles,
 		RunE: func(_ *cobra.Command, paths []string) error {
 			offered, err := readSignedManifest(paths)
@@ -320,7 +323,7 @@ a majority of a group.`,
 	}
 	command.Flags().StringVar(&manifestPath, "manifest", "", "the pinned manifest's `FILE`")
 	command.Flags().StringVar(&digestText, "digest", "", "`DIGEST` of the manifest, as the other hospitals state it")
-	command.Flags().BoolVar(&isInForce, "in-force", false, "the consortium already uses the manifest, so skip the checks of its age, trustees and revocations")
+	command.Flags().BoolVar(&isInForce, "in-force", false, "the consortium already uses the manifest, so skip the checks of its age, trustees, ledger and revocations")
 	requireFlags(command, "manifest")
 	return command
 }

@@ -19,7 +19,7 @@ import (
 
 type draftOptions struct {
 	outputPath, manifestPath, tokenEncoding string
-	isFirst                                 bool
+	isFirst, namesLedger, replacesLedger    bool
 	removedParties, revokedTargets          []string
 }
 
@@ -30,8 +30,11 @@ func (app *application) newManifestDraftCommand() *cobra.Command {
 		Short: "Propose the next manifest",
 		Long: `Propose the next manifest. Each ENTRY is a .json file from 'pomona key create'. It adds that party, or replaces
 the authority or the addresses of the party that has its name. A draft must be published within 7 days.
-Without --manifest, it first brings the configuration's manifest up to date, if the ledger answers within 2 s.`,
+Without --manifest, it first brings the configuration's manifest up to date, if the ledger answers within 2 s.
+
+A new ledger serves nobody until a manifest names it. --name-ledger asks the configuration's ledger for its ID.`,
 		Example: `  pomona manifest draft --first operator/ca.json north/*.json south/*.json east/*.json west/*.json --out draft.json
+  pomona manifest draft --name-ledger --out draft.json
   pomona manifest draft lake/trustee-manifest.json --remove trustee/west/west-1 --out draft.json
   pomona manifest draft --revoke client/north/cardiology --revoke stolen.crt --out draft.json`,
 		RunE: func(command *cobra.Command, entryPaths []string) error {
@@ -49,10 +52,21 @@ Without --manifest, it first brings the configuration's manifest up to date, if 
 			if err := options.applyChanges(draft, entryPaths); err != nil {
 				return err
 			}
+			if options.namesLedger || options.replacesLedger {
+				if err := app.nameLedger(command.Context(), draft); err != nil {
+					return err
+				}
+			}
+			if err := checkLedgerReplacement(draft, options.replacesLedger); err != nil {
+				return err
+			}
 			if err := validateDraft(draft); err != nil {
 				return err
 			}
 			if len(draft.ListChanges()) == 0 {
+				if options.namesLedger || options.replacesLedger {
+					return fmt.Errorf("the draft changes nothing: manifest %d already names ledger %s", draft.Previous.Sequence, draft.GetLedgerID())
+				}
 				return errors.New("the draft changes nothing: pass a new ENTRY, --remove or --revoke")
 			}
 			if err := checkDraftOutput(options.outputPath); err != nil {
@@ -72,9 +86,11 @@ Without --manifest, it first brings the configuration's manifest up to date, if 
 	flags.StringSliceVar(&options.removedParties, "remove", nil, "remove the `PARTY` hospital/NAME or trustee/HOSPITAL/NAME")
 	flags.StringArrayVar(&options.revokedTargets, "revoke", nil,
 		"refuse every certificate of a principal, or only the key of a certificate if `TARGET` ends in .crt")
+	flags.BoolVar(&options.namesLedger, "name-ledger", false, "name the configuration's ledger as the only one that may serve")
+	flags.BoolVar(&options.replacesLedger, "replace-ledger", false, "like --name-ledger, in place of a destroyed ledger that never charged a patient")
 	addManifestFlag(command, &options.manifestPath)
 	requireFlags(command, "out")
-	for _, name := range []string{"manifest", "remove", "revoke"} {
+	for _, name := range []string{"manifest", "remove", "revoke", "name-ledger", "replace-ledger"} {
 		command.MarkFlagsMutuallyExclusive("first", name)
 	}
 	return command

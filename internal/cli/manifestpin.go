@@ -32,7 +32,7 @@ func checkPin(manifestPath string, existing, offered *identity.Manifest) error {
 	}
 	for _, server := range servers {
 		if server.Ledger != nil {
-			if err := ledger.CheckRevokedNodes(server, existing, offered); err != nil {
+			if err := ledger.CheckPinnedManifest(server, existing, offered); err != nil {
 				return fmt.Errorf("%s: %w", server.Path, err)
 			}
 		}

@@ -254,9 +254,6 @@ func decodeDraft(decoder *json.Decoder, previous *Manifest, revocations *[]Revoc
 // store, and call GetManifest for each operation; a different pointer means that earlier
 // verification results are out of date. It is safe for concurrent use.
 type ManifestStore struct {
-	// LedgerPin is shared like the manifest, by all of a process's callers of one deployment.
-	LedgerPin LedgerPin
-
 	current                atomic.Pointer[storedManifest]
 	confirmationTime       atomic.Pointer[time.Time]
 	isConfirmationRequired atomic.Bool

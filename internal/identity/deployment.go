@@ -24,6 +24,8 @@ type DeploymentOptions struct {
 	HospitalCount int
 	// TokenEncoding defaults to hexadecimal.
 	TokenEncoding TokenEncoding
+	// NamesLedger makes the manifest name a random ledger ID, with which a test cluster is then initialized.
+	NamesLedger bool
 }
 
 // FormatHospitalName returns the name that NewDeployment gives the hospital at index, from 0.
@@ -45,6 +47,9 @@ func NewDeployment(options DeploymentOptions) (*Deployment, error) {
 	}
 	content := ManifestContent{Sequence: 1, TokenEncoding: cmp.Or(options.TokenEncoding, TokenEncodingHex)}
 	rand.Read(content.DeploymentID[:])
+	if options.NamesLedger {
+		content.NameLedger(NewLedgerID())
+	}
 
 	operatorAuthority, err := NewAuthority(content.DeploymentID, "")
 	if err != nil {

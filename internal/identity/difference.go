@@ -36,8 +36,8 @@ func FormatFingerprint(data []byte) string {
 	return fmt.Sprintf("%x", hash[:16])
 }
 
-// listAdditions returns the changes that would build content from nothing.
-func (content *ManifestContent) listAdditions() []Change {
+// listAdditions returns the changes that would build content, which names ledgerID, from nothing.
+func (content *ManifestContent) listAdditions(ledgerID LedgerID) []Change {
 	entries := []Entry{{OperatorCA: content.OperatorCA}}
 	for _, hospital := range content.Hospitals {
 		entries = append(entries, Entry{Hospital: &hospital})
@@ -50,7 +50,13 @@ func (content *ManifestContent) listAdditions() []Change {
 		party, detail := entry.DescribeEntry()
 		changes = append(changes, Change{"add", party, detail})
 	}
+	if ledgerID != 0 {
+		changes = append(changes, Change{"add", string(RoleLedger), "ID " + ledgerID.String()})
+	}
 	for _, revocation := range content.Revocations {
+		if revocation.getLedgerID() != 0 {
+			continue
+		}
 		detail := "every certificate"
 		if revocation.Key != (SigningPublicKey{}) {
 			detail = "key " + FormatFingerprint(revocation.Key[:])
@@ -60,13 +66,13 @@ func (content *ManifestContent) listAdditions() []Change {
 	return changes
 }
 
-// ListChanges returns every difference in parties and revocations from the predecessor.
+// ListChanges returns every difference in parties, ledger and revocations from the predecessor.
 func (draft *Draft) ListChanges() []Change {
-	after := draft.listAdditions()
+	after := draft.listAdditions(draft.GetLedgerID())
 	if draft.Previous == nil {
 		return after
 	}
-	before := draft.Previous.listAdditions()
+	before := draft.Previous.listAdditions(draft.Previous.ledgerID)
 	changes := slices.DeleteFunc(slices.Clone(after), func(change Change) bool { return slices.Contains(before, change) })
 	for _, old := range before {
 		index := slices.IndexFunc(changes, func(change Change) bool { return change.Action == "add" && change.Party == old.Party })

@@ -169,6 +169,7 @@ func (draft *Draft) buildManifest() (*Manifest, error) {
 		previous:        draft.Previous,
 		signatures:      draft.Signatures,
 		digest:          draft.ComputeDigest(),
+		ledgerID:        draft.GetLedgerID(),
 	}
 	for _, validate := range []func() error{
 		manifest.validateHeader, manifest.validateLink, manifest.indexAuthorities, manifest.indexRevocations,

@@ -95,7 +95,8 @@ type ManifestContent struct {
 	OperatorCA []byte     `json:"operator_ca"`
 	Hospitals  []Hospital `json:"hospitals"`
 	// Trustees has 3f+1 entries, f >= 1, each at a different hospital.
-	Trustees    []Trustee    `json:"trustees"`
+	Trustees []Trustee `json:"trustees"`
+	// Revocations also has the entry that names the ledger; see [ManifestContent.NameLedger].
 	Revocations []Revocation `json:"revocations,omitempty"`
 }
 
@@ -179,6 +180,7 @@ type Manifest struct {
 	previous   *Manifest
 	signatures []ManifestSignature
 	digest     Digest
+	ledgerID   LedgerID
 	// authorities maps Principal.Hospital to the issuer's certificate; "" is the operator's.
 	authorities     map[string]*x509.Certificate
 	hospitalIndexes map[string]int

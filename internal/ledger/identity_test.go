@@ -12,7 +12,6 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
@@ -160,10 +159,8 @@ func TestNodesOfTwoLedgersRefuseEachOther(t *testing.T) {
 	for _, lost := range f.Configs[:3] {
 		testutil.RequireNoError(t, ledger.Init(lost))
 	}
-	// The second ledger would refuse the callers that have used the first.
-	f.Deployment.ManifestStore = identity.NewManifestStore(f.Deployment.GetManifest())
 	f.StartNodes(1, 2, 3)
-	f.WaitForLeaders()
+	checkServesNobody(t, f.Cluster, 1, "manifest 1 names ledger")
 	f.StartNodes(4)
 	f.checkCopiesAreRefused(4)
 	checkEqual(t, "placement version", readPlacementRecord(t, f.Configs[0]).Placement.Version, 1)
@@ -171,7 +168,7 @@ func TestNodesOfTwoLedgersRefuseEachOther(t *testing.T) {
 
 func TestLedgerOfEarlierReleaseAcquiresID(t *testing.T) {
 	t.Parallel()
-	cluster := ledgertest.Initialize(t, smallTopology)
+	cluster := ledgertest.InitializeUnnamed(t, smallTopology)
 	setCachedClusterVersion(t, cluster, clusterversion.Third-1)
 	cluster.StartNodes(1, 2, 3)
 	testutil.WaitUntil(t, "all nodes have one ID", func() bool {
@@ -208,6 +205,7 @@ func TestInterruptedImportCanBeRepeated(t *testing.T) {
 		"after the commit": func() error { return os.MkdirAll(markerPath, 0o700) },
 	} {
 		deleteNodeFiles(t, configuration)
+		testutil.RequireNoError(t, ledgeridentity.PermitFirstInit(configuration.Path))
 		if ledger.ImportReplicas(configuration, func(sharding.GroupID, func([]replication.Pair) error) error { return importGroup() }) == nil {
 			t.Fatalf("the import was not interrupted %s", stage)
 		}

@@ -199,7 +199,7 @@ func runNode(
 		permissions[path] = []identity.Role{identity.RoleLedger}
 	}
 	server, err := transport.Listen(configuration.Server.ListenAddress, transport.ServerOptions{
-		Identity: configuration.Identity, Handler: callers.WrapHandler(guard.WrapHandler(policies, mux)), Permissions: permissions,
+		Identity: configuration.Identity, Handler: callers.WrapHandler(guard.WrapHandler(mux)), Permissions: permissions,
 		Logger: logger, Refusals: &controller.Log,
 	})
 	if err != nil {

@@ -57,7 +57,7 @@ func TestOneSuccessorIsPublishedAndReachesEveryNode(t *testing.T) {
 	for knownSequence, expectedManifest := range map[uint64][]byte{1: next.EncodeJSON(), 2: nil} {
 		checkEqual(t, "answer without a quorum",
 			testutil.Must(operator.GetManifest(t.Context(), &pomonav1.GetManifestRequest{KnownSequence: knownSequence})),
-			&pomonav1.GetManifestResponse{Sequence: 2, Manifest: expectedManifest})
+			&pomonav1.GetManifestResponse{LedgerId: uint64(cluster.Deployment.GetManifest().GetLedgerID()), Sequence: 2, Manifest: expectedManifest})
 	}
 }
 

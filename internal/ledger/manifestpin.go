@@ -6,14 +6,22 @@ import (
 	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
-// CheckRevokedNodes refuses a manifest that revokes by name the configured node while it is a voter, or a majority of a group.
+// CheckPinnedManifest refuses a manifest that would stop the configured node or its ledger: one that newly names another
+// ledger, or that revokes by name the node while it is a voter, or a majority of a group.
 // It uses the placement that the node has cached, or else the first one. The node may be running.
-func CheckRevokedNodes(configuration *config.Config, existing, offered *identity.Manifest) error {
-	groups := openPlacementCache(configuration, slog.New(slog.DiscardHandler)).GetPlacement().Groups
+func CheckPinnedManifest(configuration *config.Config, existing, offered *identity.Manifest) error {
+	cached := openPlacementCache(configuration, slog.New(slog.DiscardHandler)).GetPlacement()
+	if cached.LedgerId != 0 && offered.GetLedgerID() != existing.GetLedgerID() {
+		if err := ledgeridentity.CheckManifest(cached, offered); err != nil {
+			return err
+		}
+	}
+	groups := cached.Groups
 	if settings := configuration.Ledger; len(groups) == 0 && len(settings.ListInitialNodes()) >= settings.ReplicaCount {
 		groups = newInitialPlacement(settings).Groups
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -241,13 +242,28 @@ func TestStartingServerPrefersANodeThatReachesTheCatalog(t *testing.T) {
 	checkEqual(t, "confirmed sequence", follower.Manifests.GetManifest().Sequence, 2)
 }
 
-// This test shows an open bug, and is expected to fail: a node cannot tell a catalog that is down from one that has published without it.
-func TestNodeWithoutTheCatalogConfirmsNoEarlierManifest(t *testing.T) {
+// A node cannot tell a catalog that is down from one that has published without it, and rounds continue without the catalog.
+// So the publication names the nodes that it missed, and their callers catch up once those reach the catalog.
+func TestNodeThatMissesAPublicationIsReportedAndCatchesUp(t *testing.T) {
 	t.Parallel()
-	follower, ledger := startNodeWithoutCatalog(t)
-	testutil.WaitUntil(t, "the node confirms a manifest", func() bool { return follower.FetchManifest(t.Context(), ledger.staleNode) == nil })
-	if sequence := follower.Manifests.GetManifest().Sequence; sequence != 1 {
-		t.Fatalf("manifest %d was confirmed: if the bug is fixed, make this the expected result and delete the known issue", sequence)
+	cluster := ledgertest.Start(t, separatedTopology)
+	cluster.StopNodes(shardNodeID)
+	resetManifest(t, cluster, shardNodeID)
+	second := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada"))
+	response := testutil.Must(cluster.NewClient("operator/admin", catalogNodeID).PublishManifest(t.Context(),
+		&pomonav1.PublishManifestRequest{Manifest: second.EncodeJSON()}))
+	if !slices.Equal(response.UnconfirmedNodeIds, []uint64{shardNodeID}) {
+		t.Errorf("unconfirmed_node_ids are %v, expected node %d", response.UnconfirmedNodeIds, shardNodeID)
 	}
-	t.Skip("expected failure: the node leads a shard, and so confirms manifest 1")
+	cluster.StopNodes(1, decisionNodeID, catalogNodeID)
+	cluster.StartNodes(shardNodeID)
+
+	follower := rotation.Follower{Manifests: identity.NewManifestStore(cluster.Deployment.GetManifest())}
+	follower.Manifests.RequireConfirmation()
+	client := cluster.NewClient("operator/admin", shardNodeID)
+	testutil.WaitUntil(t, "the server may serve without the catalog", func() bool { return follower.FetchManifest(t.Context(), client) == nil })
+	cluster.StartNodes(catalogNodeID)
+	testutil.WaitUntil(t, "the server has manifest 2", func() bool {
+		return follower.FetchManifest(t.Context(), client) == nil && follower.Manifests.GetManifest().Sequence == 2
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
-	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication/network"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
@@ -36,7 +35,7 @@ func TestRaftConnectionHasLedgerHeader(t *testing.T) {
 	defer server.Close()
 	go func() { _ = server.Serve(t.Context()) }()
 	testutil.WaitUntil(t, "a peer requests a Raft connection", func() bool { return len(headers) > 0 })
-	expected := placementcache.FormatLedgerID(readPlacementRecord(t, stopped).Placement.LedgerId)
+	expected := identity.LedgerID(readPlacementRecord(t, stopped).Placement.LedgerId).String()
 	if actual := (<-headers).Get("Pomona-Ledger"); actual != expected {
 		t.Errorf("Pomona-Ledger is %q, expected %q", actual, expected)
 	}

@@ -95,7 +95,7 @@ func serveAsFirstVersion(t *testing.T, cluster *ledgertest.Cluster, nodeID uint6
 func setCachedClusterVersion(t *testing.T, cluster *ledgertest.Cluster, version uint32) {
 	for _, configuration := range cluster.Configs {
 		record := readPlacementRecord(t, configuration)
-		record.Placement.ClusterVersion = version
+		record.Placement.ClusterVersion, record.Placement.RequiresNaming = version, false
 		testutil.RequireNoError(t, cachefile.Write(getPlacementPath(configuration), record))
 		testutil.RequireNoError(t, os.Remove(filepath.Join(configuration.Server.DataDirectory, "init.record")))
 	}
@@ -103,7 +103,7 @@ func setCachedClusterVersion(t *testing.T, cluster *ledgertest.Cluster, version 
 
 func TestDirectoryOfLaterClusterVersionIsRefused(t *testing.T) {
 	t.Parallel()
-	cluster := ledgertest.Initialize(t, localcluster.Topology{LedgerNodeCount: 1})
+	cluster := ledgertest.InitializeUnnamed(t, localcluster.Topology{LedgerNodeCount: 1})
 	setCachedClusterVersion(t, cluster, 5)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -117,7 +117,7 @@ func TestClusterVersionAwaitsEveryNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			topology := localcluster.Topology{LedgerNodeCount: 4, ReplicaCount: 3, ShardCount: 1, DecisionGroupCount: 1}
-			cluster, ctx := ledgertest.Initialize(t, topology), t.Context()
+			cluster, ctx := ledgertest.InitializeUnnamed(t, topology), t.Context()
 			setCachedClusterVersion(t, cluster, 0)
 			oldNode := serveAsFirstVersion(t, cluster, 4)
 			cluster.StartNodes(1, 2, 3)

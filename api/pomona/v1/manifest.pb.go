@@ -86,8 +86,11 @@ type GetManifestResponse struct {
 	// The catalog has the digest of a later manifest than the node's, and the
 	// caller may supply its file.
 	IsManifestMissing bool `protobuf:"varint,3,opt,name=is_manifest_missing,json=isManifestMissing,proto3" json:"is_manifest_missing,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The ID by which a manifest may name the node's ledger. Zero for the rehearsal
+	// of a restore, and until the node knows it.
+	LedgerId      uint64 `protobuf:"fixed64,4,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetManifestResponse) Reset() {
@@ -139,6 +142,13 @@ func (x *GetManifestResponse) GetIsManifestMissing() bool {
 		return x.IsManifestMissing
 	}
 	return false
+}
+
+func (x *GetManifestResponse) GetLedgerId() uint64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
 }
 
 type PublishManifestRequest struct {
@@ -247,11 +257,12 @@ const file_pomona_v1_manifest_proto_rawDesc = "" +
 	"\x18pomona/v1/manifest.proto\x12\tpomona.v1\"W\n" +
 	"\x12GetManifestRequest\x12%\n" +
 	"\x0eknown_sequence\x18\x01 \x01(\x04R\rknownSequence\x12\x1a\n" +
-	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"}\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"\x9a\x01\n" +
 	"\x13GetManifestResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12.\n" +
-	"\x13is_manifest_missing\x18\x03 \x01(\bR\x11isManifestMissing\"4\n" +
+	"\x13is_manifest_missing\x18\x03 \x01(\bR\x11isManifestMissing\x12\x1b\n" +
+	"\tledger_id\x18\x04 \x01(\x06R\bledgerId\"4\n" +
 	"\x16PublishManifestRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"g\n" +
 	"\x17PublishManifestResponse\x12\x1a\n" +

@@ -234,6 +234,7 @@ type GetStatusResponse struct {
 	ServerVersions []*ServerVersion `protobuf:"bytes,31,rep,name=server_versions,json=serverVersions,proto3" json:"server_versions,omitempty"`
 	// In order of name. Empty without probe_aggregators.
 	Aggregators   []*AggregatorStatus `protobuf:"bytes,10,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	Ledger        *LedgerIdentity     `protobuf:"bytes,40,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +325,87 @@ func (x *GetStatusResponse) GetAggregators() []*AggregatorStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetLedger() *LedgerIdentity {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+// LedgerIdentity says which ledger answered, and whether the manifest names it.
+type LedgerIdentity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero until the node knows it.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Why the ledger serves nobody. Empty while it serves.
+	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Set for a ledger that serves although the manifest does not name it.
+	Warning string `protobuf:"bytes,3,opt,name=warning,proto3" json:"warning,omitempty"`
+	// The ledger is the rehearsal of a restore. It has no aggregator, and is ready
+	// once every group has a leader.
+	IsRehearsal   bool `protobuf:"varint,4,opt,name=is_rehearsal,json=isRehearsal,proto3" json:"is_rehearsal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerIdentity) Reset() {
+	*x = LedgerIdentity{}
+	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerIdentity) ProtoMessage() {}
+
+func (x *LedgerIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerIdentity.ProtoReflect.Descriptor instead.
+func (*LedgerIdentity) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LedgerIdentity) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LedgerIdentity) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *LedgerIdentity) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
+func (x *LedgerIdentity) GetIsRehearsal() bool {
+	if x != nil {
+		return x.IsRehearsal
+	}
+	return false
+}
+
 // ServerVersion describes a server's latest call to the ledger.
 type ServerVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +419,7 @@ type ServerVersion struct {
 
 func (x *ServerVersion) Reset() {
 	*x = ServerVersion{}
-	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	mi := &file_pomona_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +431,7 @@ func (x *ServerVersion) String() string {
 func (*ServerVersion) ProtoMessage() {}
 
 func (x *ServerVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	mi := &file_pomona_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +444,7 @@ func (x *ServerVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerVersion.ProtoReflect.Descriptor instead.
 func (*ServerVersion) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServerVersion) GetPrincipal() string {
@@ -403,7 +485,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[5]
+	mi := &file_pomona_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +497,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[5]
+	mi := &file_pomona_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +510,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -508,7 +590,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[6]
+	mi := &file_pomona_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +602,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[6]
+	mi := &file_pomona_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +615,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupStatus) GetKind() GroupKind {
@@ -626,7 +708,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[7]
+	mi := &file_pomona_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +720,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[7]
+	mi := &file_pomona_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +733,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetNodeId() uint64 {
@@ -722,7 +804,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x14decision_group_count\x18\x02 \x01(\rR\x12decisionGroupCount\x12'\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"?\n" +
 	"\x10GetStatusRequest\x12+\n" +
-	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\x80\x03\n" +
+	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\xb3\x03\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.NodeStatusR\x05nodes\x12.\n" +
@@ -732,7 +814,13 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12A\n" +
 	"\x0fserver_versions\x18\x1f \x03(\v2\x18.pomona.v1.ServerVersionR\x0eserverVersions\x12=\n" +
 	"\vaggregators\x18\n" +
-	" \x03(\v2\x1b.pomona.v1.AggregatorStatusR\vaggregators\"^\n" +
+	" \x03(\v2\x1b.pomona.v1.AggregatorStatusR\vaggregators\x121\n" +
+	"\x06ledger\x18( \x01(\v2\x19.pomona.v1.LedgerIdentityR\x06ledger\"w\n" +
+	"\x0eLedgerIdentity\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\x12!\n" +
+	"\fis_rehearsal\x18\x04 \x01(\bR\visRehearsal\"^\n" +
 	"\rServerVersion\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x15\n" +
@@ -788,35 +876,37 @@ func file_pomona_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_pomona_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_pomona_v1_status_proto_goTypes = []any{
 	(GroupKind)(0),            // 0: pomona.v1.GroupKind
 	(*GetLayoutRequest)(nil),  // 1: pomona.v1.GetLayoutRequest
 	(*GetLayoutResponse)(nil), // 2: pomona.v1.GetLayoutResponse
 	(*GetStatusRequest)(nil),  // 3: pomona.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 4: pomona.v1.GetStatusResponse
-	(*ServerVersion)(nil),     // 5: pomona.v1.ServerVersion
-	(*NodeStatus)(nil),        // 6: pomona.v1.NodeStatus
-	(*GroupStatus)(nil),       // 7: pomona.v1.GroupStatus
-	(*ReplicaStatus)(nil),     // 8: pomona.v1.ReplicaStatus
-	(*AggregatorStatus)(nil),  // 9: pomona.v1.AggregatorStatus
-	(NodeState)(0),            // 10: pomona.v1.NodeState
-	(*ShedWork)(nil),          // 11: pomona.v1.ShedWork
+	(*LedgerIdentity)(nil),    // 5: pomona.v1.LedgerIdentity
+	(*ServerVersion)(nil),     // 6: pomona.v1.ServerVersion
+	(*NodeStatus)(nil),        // 7: pomona.v1.NodeStatus
+	(*GroupStatus)(nil),       // 8: pomona.v1.GroupStatus
+	(*ReplicaStatus)(nil),     // 9: pomona.v1.ReplicaStatus
+	(*AggregatorStatus)(nil),  // 10: pomona.v1.AggregatorStatus
+	(NodeState)(0),            // 11: pomona.v1.NodeState
+	(*ShedWork)(nil),          // 12: pomona.v1.ShedWork
 }
 var file_pomona_v1_status_proto_depIdxs = []int32{
-	6,  // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
-	7,  // 1: pomona.v1.GetStatusResponse.groups:type_name -> pomona.v1.GroupStatus
-	5,  // 2: pomona.v1.GetStatusResponse.server_versions:type_name -> pomona.v1.ServerVersion
-	9,  // 3: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
-	10, // 4: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
-	11, // 5: pomona.v1.NodeStatus.shed_work:type_name -> pomona.v1.ShedWork
-	0,  // 6: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
-	8,  // 7: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
+	8,  // 1: pomona.v1.GetStatusResponse.groups:type_name -> pomona.v1.GroupStatus
+	6,  // 2: pomona.v1.GetStatusResponse.server_versions:type_name -> pomona.v1.ServerVersion
+	10, // 3: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
+	5,  // 4: pomona.v1.GetStatusResponse.ledger:type_name -> pomona.v1.LedgerIdentity
+	11, // 5: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
+	12, // 6: pomona.v1.NodeStatus.shed_work:type_name -> pomona.v1.ShedWork
+	0,  // 7: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
+	9,  // 8: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_status_proto_init() }
@@ -833,7 +923,7 @@ func file_pomona_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_status_proto_rawDesc), len(file_pomona_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -161,7 +162,11 @@ func (consortium *consortium) readCertificates() map[string]string {
 func TestDeploymentPage(t *testing.T) {
 	t.Parallel()
 	consortium := &consortium{pageShell: startPageShell(t, filepath.Join("..", "..", "..", "docs", "operator", "deployment.md"))}
-	for _, heading := range []string{"Create the keys", "Agree on the first manifest", "Start the operator's servers", "Start the hospitals", "Add a researcher"} {
+	for _, heading := range []string{"Create the keys", "Agree on the first manifest", "Start the operator's servers"} {
+		consortium.runSection(heading)
+	}
+	consortium.expectRefusal("pomona status --skip-trustees", "--name-ledger")
+	for _, heading := range []string{"Name the ledger", "Start the hospitals", "Add a researcher"} {
 		consortium.runSection(heading)
 	}
 	consortium.submitStudy()
@@ -175,18 +180,18 @@ func TestDeploymentPage(t *testing.T) {
 	consortium.runSection("Add a hospital")
 	consortium.startAgent("lake")
 	everyHospital := []string{"east", "lake", "north", "south", "west"}
-	consortium.waitForManifest(2, everyHospital...)
+	consortium.waitForManifest(3, everyHospital...)
 	// A draft follows the ledger's manifest, also if the configuration's file has missed it.
 	consortium.runScript(`mkdir stale; cp north/admin.* stale; cp first-manifest.json stale/manifest.json
 pomona manifest draft --revoke researcher/bob --config stale/admin.toml --out stale/draft.json`)
-	if draft := testutil.Must(identity.ParseDraft(testutil.Must(os.ReadFile(consortium.getPath("stale/draft.json"))))); draft.Sequence != 3 {
-		t.Errorf("the draft's sequence is %d, expected 3", draft.Sequence)
+	if draft := testutil.Must(identity.ParseDraft(testutil.Must(os.ReadFile(consortium.getPath("stale/draft.json"))))); draft.Sequence != 4 {
+		t.Errorf("the draft's sequence is %d, expected 4", draft.Sequence)
 	}
 	testutil.RequireNoError(t, os.RemoveAll(consortium.getPath("stale")))
 	consortium.waitForRound(everyHospital...)
 
 	consortium.runSection("Replace a trustee")
-	consortium.waitForManifest(3, "east", "lake", "north", "south")
+	consortium.waitForManifest(4, "east", "lake", "north", "south")
 	consortium.waitForRound(everyHospital...)
 	// Without one of the trustees that stayed, a quorum needs the new one.
 	consortium.runScript(`east_trustee=$(jobs -p | sed -n 7p); kill -STOP $east_trustee`)
@@ -208,10 +213,10 @@ pomona manifest draft --revoke researcher/bob --config stale/admin.toml --out st
 	consortium.waitForRound(everyHospital...)
 
 	consortium.runSection("Revoke a key or a principal")
-	consortium.waitForManifest(4, "north", "south", "lake")
+	consortium.waitForManifest(5, "north", "south", "lake")
 	consortium.waitForRound("lake", "north", "south", "west")
-	testutil.WaitUntil(t, "the trustee of east has manifest 4", func() bool {
-		return testutil.Must(config.ReadManifest(consortium.getPath("east/manifest.json"))).Sequence == 4
+	testutil.WaitUntil(t, "the trustee of east has manifest 5", func() bool {
+		return testutil.Must(config.ReadManifest(consortium.getPath("east/manifest.json"))).Sequence == 5
 	})
 
 	consortium.runSection("Remove a hospital")
@@ -225,6 +230,36 @@ pomona manifest draft --revoke researcher/bob --config stale/admin.toml --out st
 	consortium.expectRefusal("pomona audit verify last.jsonl --manifest first-manifest.json", "no trustee quorum")
 	consortium.runScript(
 		"pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key")
-	consortium.waitForManifest(5)
+	consortium.waitForManifest(6)
 	consortium.expectRefusal("pomona certificate issue stolen.crt --ca-key operator/ca.key", "is revoked")
+	consortium.checkSecondLedger()
+}
+
+// checkSecondLedger initializes a ledger from new files, with the operator's copy of the first manifest, which names none.
+func (consortium *consortium) checkSecondLedger() {
+	address, release, err := localcluster.ReserveAddress()
+	testutil.RequireNoError(consortium.t, err)
+	consortium.t.Cleanup(release)
+	consortium.runScript(fmt.Sprintf(`cat > second.toml <<'END'
+replica_count = 1
+shard_count = 1
+decision_group_count = 1
+machines = [{ hosts = ["127.0.0.1"], listen_host = "127.0.0.1", port = %s, roles = ["ledger", "aggregator"] }]
+END
+pomona init second.toml --dir second --manifest operator/manifest.json --ca-key operator/ca.key
+pomona ledger init --config second/machines/127.0.0.1/ledger-1.toml
+pomona ledger run --config second/machines/127.0.0.1/ledger-1.toml 2>>servers.log &`, strings.TrimPrefix(address, "127.0.0.1:")))
+	consortium.expectRefusal("pomona status --config second/admin.toml", "is new, and manifest 1 does not name it")
+	consortium.expectRefusal("pomona manifest publish draft.json --config second/admin.toml", "manifest 6 names ledger")
+
+	// The trustees have a later manifest, and a successor of that one replaces their ledger only on request.
+	consortium.runScript("pomona manifest draft --name-ledger --config second/admin.toml --out fork.json")
+	const signCommand = `pomona manifest sign %[1]s --key north/trustee-manifest.key --manifest north/manifest.json ` +
+		`--digest $(pomona manifest show %[1]s | sed -n 's/^Digest: //p')`
+	consortium.expectRefusal(fmt.Sprintf(signCommand, "fork.json"), "but the pinned one is 6")
+	const draftCommand = "pomona manifest draft --config second/admin.toml --manifest north/manifest.json --out replacement.json "
+	consortium.expectRefusal(draftCommand+"--name-ledger", "Pass --replace-ledger only if")
+	consortium.runScript(draftCommand + "--replace-ledger")
+	consortium.expectRefusal(fmt.Sprintf(signCommand, "replacement.json"), "Pass --replace-ledger only if")
+	consortium.runScript(fmt.Sprintf(signCommand, "replacement.json") + " --replace-ledger")
 }

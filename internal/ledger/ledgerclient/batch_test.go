@@ -11,7 +11,6 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
@@ -44,7 +43,7 @@ func (ledger *slowShardLedger) RoundTrip(request *http.Request) (*http.Response,
 func TestUnfinishedCallsAreRepeatedAsOneBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := &slowShardLedger{}
-		client := &Client{httpClient: &http.Client{Transport: ledger}, pin: &identity.LedgerPin{}, nodes: newNodeSelector([]string{"a"})}
+		client := &Client{httpClient: &http.Client{Transport: ledger}, getLedgerID: getNoLedgerID, nodes: newNodeSelector([]string{"a"})}
 		var batch []batchedTransaction
 		getResponse := func(result *pomonav1.TransactionResult) any { return result.Unfinished }
 		for _, key := range []string{"fast", "slow-1", "slow-2"} {
@@ -79,7 +78,7 @@ func (ledger fullMemoryLedger) RoundTrip(request *http.Request) (*http.Response,
 }
 
 func TestCommitsOfABatchWithoutMemoryAreSentAlone(t *testing.T) {
-	client := &Client{httpClient: &http.Client{Transport: fullMemoryLedger{}}, pin: &identity.LedgerPin{}, nodes: newNodeSelector([]string{"a"})}
+	client := &Client{httpClient: &http.Client{Transport: fullMemoryLedger{}}, getLedgerID: getNoLedgerID, nodes: newNodeSelector([]string{"a"})}
 	for isCommit, call := range map[bool]*pomonav1.TransactionCall{
 		true:  {Kind: &pomonav1.TransactionCall_Commit{Commit: &pomonav1.CommitBudgetRequest{Key: "key"}}},
 		false: {Kind: &pomonav1.TransactionCall_Reserve{Reserve: &pomonav1.ReserveBudgetRequest{Key: "key"}}},

@@ -29,9 +29,10 @@ const DefaultTimeout = 30 * time.Second
 // because a canceled attempt may still be reading it.
 type Client struct {
 	httpClient *http.Client
-	pin        *identity.LedgerPin
-	nodes      *nodeSelector
-	hedgeCount atomic.Int32
+	// getLedgerID returns the ledger that the manifest names, or zero.
+	getLedgerID func() identity.LedgerID
+	nodes       *nodeSelector
+	hedgeCount  atomic.Int32
 	// budgets maps a budgetKey to its *retryBudget.
 	budgets sync.Map
 	// downErrors maps a sharding.GroupID to the error that reported it down, until some node answers a call for it.
@@ -54,9 +55,9 @@ func New(dialer *transport.Dialer, addresses []string) *Client {
 // NewPinned returns a client that calls only the nodes at addresses.
 func NewPinned(dialer *transport.Dialer, addresses []string) *Client {
 	return &Client{
-		httpClient: dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}),
-		pin:        dialer.GetLedgerPin(),
-		nodes:      newNodeSelector(addresses),
+		httpClient:  dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger}),
+		getLedgerID: dialer.GetLedgerID,
+		nodes:       newNodeSelector(addresses),
 	}
 }
 
@@ -85,10 +86,9 @@ func (attemptSender) Do(request *http.Request) (*http.Response, error) {
 	destination.Host = attempt.address
 	request.URL, request.Host = &destination, attempt.address
 	writeCallAge(request.Header, attempt.callAge)
-	request.Header.Set(pinHeader, attempt.client.pin.GetLedger().String())
+	transport.SetLedgerHeader(request.Header, attempt.client.getLedgerID())
 	response, err := attempt.client.httpClient.Do(request)
 	if err == nil {
-		adoptAnsweringLedger(attempt.client.pin, response.Header)
 		attempt.responseHeader = response.Header
 	}
 	return response, err

@@ -74,7 +74,7 @@ func (nodes *fakeNodes) RoundTrip(request *http.Request) (*http.Response, error)
 }
 
 func (nodes *fakeNodes) newClient() *Client {
-	client := &Client{httpClient: &http.Client{Transport: nodes}, pin: &identity.LedgerPin{}, nodes: newNodeSelector([]string{"a", "b", "c"})}
+	client := &Client{httpClient: &http.Client{Transport: nodes}, getLedgerID: getNoLedgerID, nodes: newNodeSelector([]string{"a", "b", "c"})}
 	client.nodes.defaultNode = 0
 	return client
 }
@@ -232,3 +232,5 @@ func BenchmarkNew(b *testing.B) {
 		New(dialer, []string{"a:1", "b:1", "c:1"})
 	}
 }
+
+func getNoLedgerID() identity.LedgerID { return 0 }

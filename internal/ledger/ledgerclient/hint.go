@@ -67,8 +67,11 @@ const (
 
 // MarkIsolated adds to a response's header that the node may have missed a manifest.
 // The client's next call then starts at another node.
+// The first mark of a response stays.
 func MarkIsolated(header http.Header, isolation Isolation) {
-	header.Set(isolatedHeader, string(isolation))
+	if header.Get(isolatedHeader) == "" {
+		header.Set(isolatedHeader, string(isolation))
+	}
 }
 
 type isolationFlagKey struct{}

@@ -12,7 +12,6 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
@@ -57,7 +56,7 @@ func TestFrequentReadsShareRequestsIfTheLedgerSupportsIt(t *testing.T) {
 	for _, hasBatchReads := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			ledger := &modelLedger{hasBatchReads: hasBatchReads}
-			client := &Client{httpClient: &http.Client{Transport: ledger}, pin: &identity.LedgerPin{}, nodes: newNodeSelector([]string{"a"})}
+			client := &Client{httpClient: &http.Client{Transport: ledger}, getLedgerID: getNoLedgerID, nodes: newNodeSelector([]string{"a"})}
 			client.nodes.layout = sharding.Layout{ShardCount: 1, DecisionGroupCount: 1}
 			var running sync.WaitGroup
 			for version := range uint64(pollerCount) {

@@ -7,7 +7,6 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
-	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
@@ -28,7 +27,7 @@ func (ledger unpagedLedger) RoundTrip(request *http.Request) (*http.Response, er
 }
 
 func TestSecondVersionListsStudiesWithoutPages(t *testing.T) {
-	client := &Client{httpClient: &http.Client{Transport: unpagedLedger{}}, pin: &identity.LedgerPin{}, nodes: newNodeSelector([]string{"a"})}
+	client := &Client{httpClient: &http.Client{Transport: unpagedLedger{}}, getLedgerID: getNoLedgerID, nodes: newNodeSelector([]string{"a"})}
 	if response, err := client.ListStudies(t.Context(), &pomonav1.ListStudiesRequest{}); len(response.GetStudies()) != 1 {
 		t.Errorf("response is %v with error %v, expected one study", response, err)
 	}

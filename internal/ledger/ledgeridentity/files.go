@@ -1,11 +1,14 @@
 // Package ledgeridentity keeps a node from serving a ledger other than the one that has the deployment's charges.
 //
-//	files.go   "ledger init" leaves a record in the data directory, and a marker outside it
-//	survey.go  an initialized directory serves only once all first nodes have confirmed that the ledger is new
-//	guard.go   nodes of different ledgers refuse each other and each other's clients, and a node stops once it meets a later restore
+//	files.go      "ledger init" leaves a record in the data directory, and a marker outside it
+//	survey.go     an initialized directory starts its replicas only once all first nodes have confirmed that the ledger is new
+//	guard.go      nodes of different ledgers refuse each other, and a node stops once it meets a later restore
+//	naming.go     a new ledger serves nobody until the manifest names its ID
+//	testkeys.go   a test cluster's first manifest names its ledger in advance
+//	rehearsal.go  the rehearsal of a restore serves only reads
 //
-// A ledger's ID is in its placement. A new or restored ledger derives it from the nonces of its first nodes. The
-// catalog of an earlier release's ledger assigns one at cluster version 3, and until then an absent ID is accepted.
+// A ledger's ID is in its placement. A new ledger derives it from the nonces of its first nodes, and a restore keeps it.
+// The catalog of a ledger of version 1 or 2 assigns one after the upgrade, and until then an absent ID is accepted.
 package ledgeridentity
 
 import (
@@ -68,6 +71,9 @@ func computePlacementDigest(initial *statev1.Placement, restoreID string) []byte
 	for _, node := range initial.Nodes {
 		fmt.Fprintln(hasher, node.Id)
 	}
+	if initial.LedgerId != 0 {
+		fmt.Fprintln(hasher, initial.LedgerId)
+	}
 	return hasher.Sum(nil)
 }
 
@@ -98,6 +104,7 @@ func writeMarker(configuration *config.Config) error {
 // Initialize checks that the node may create its replicas of a new ledger with the placement initial, and calls
 // createReplicas. That must call writeFiles before its commit, and return [replication.ErrAlreadyInitialized]
 // without calling it after an earlier commit. hasPlacement says whether the data directory has a cached placement.
+// Initialize first completes the ledger_id and requires_naming of initial.
 // For a restore, Initialize returns that error only if the directory was initialized from the same restore.
 func Initialize(
 	configuration *config.Config, initial *statev1.Placement, hasPlacement bool, createReplicas func(writeFiles func() error) error,
@@ -106,6 +113,7 @@ func Initialize(
 	if err != nil {
 		return err
 	}
+	setLedgerIdentity(configuration, initial)
 	record := &peerv1.InitRecord{PlacementDigest: computePlacementDigest(initial, configuration.Ledger.RestoreID)}
 	hasSameDigest := bytes.Equal(stored.GetPlacementDigest(), record.PlacementDigest)
 	if isInterrupted := stored != nil && stored.Nonce == 0; !isInterrupted {
@@ -126,7 +134,22 @@ func Initialize(
 		return err
 	}
 	record.Nonce = 1 + rand.Uint64N(math.MaxUint64)
-	return writeRecord(configuration, record)
+	if err := writeRecord(configuration, record); err != nil {
+		return err
+	}
+	return os.RemoveAll(configuration.Path + permitSuffix)
+}
+
+// setLedgerIdentity leaves the ID zero if the first nodes are to derive it from their nonces.
+func setLedgerIdentity(configuration *config.Config, initial *statev1.Placement) {
+	switch restoreID := configuration.Ledger.RestoreID; {
+	case restoreID == "":
+		initial.LedgerId = uint64(getPermittedLedgerID(configuration))
+		initial.RequiresNaming = initial.LedgerId == 0
+	case initial.LedgerId == 0 && !IsRehearsal(restoreID):
+		// The restore of a backup of version 2 or 3 states no ID. It takes the place of the ledger that the manifest names.
+		initial.LedgerId = uint64(configuration.Identity.GetManifest().GetLedgerID())
+	}
 }
 
 func newUsedDirectoryError(configuration *config.Config, hasSameDigest bool) error {

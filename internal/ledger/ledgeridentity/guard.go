@@ -17,10 +17,8 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/peer/v1/peerv1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
-	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -184,9 +182,12 @@ func (guard *Guard) collectNonces(ctx context.Context) (map[uint64]uint64, error
 
 func (guard *Guard) saveConfirmation(nonces map[uint64]uint64) error {
 	initial, record := proto.CloneOf(guard.placements.GetPlacement()), proto.CloneOf(guard.record.Load())
-	initial.LedgerId, record.ConfirmedNonces = 0, nonces
-	for _, nonce := range nonces {
-		initial.LedgerId ^= nonce
+	record.ConfirmedNonces = nonces
+	// A restore or a test cluster has set the ID. So has an earlier call that was interrupted, from the same nonces.
+	if initial.LedgerId == 0 {
+		for _, nonce := range nonces {
+			initial.LedgerId ^= nonce
+		}
 	}
 	if err := errors.Join(guard.placements.MergePlacement(initial), guard.placements.Flush()); err != nil {
 		return err
@@ -196,12 +197,12 @@ func (guard *Guard) saveConfirmation(nonces map[uint64]uint64) error {
 	}
 	guard.record.Store(record)
 	guard.refusal.Store(nil)
-	guard.logger.Info("all first nodes have confirmed the new ledger", "ledger_id", placementcache.FormatLedgerID(initial.LedgerId))
+	guard.logger.Info("all first nodes have confirmed the new ledger", "ledger_id", identity.LedgerID(initial.LedgerId).String())
 	return nil
 }
 
 // CheckPeer stops the node for good if a member of its placement serves a later restore. It is for a peer that
-// has denied a call, as one with another restore_id does.
+// has denied a call, as one with another restore_id does. A rehearsal replaces no ledger.
 func (guard *Guard) CheckPeer(ctx context.Context, nodeID uint64) {
 	member := placement.FindNode(guard.placements.ListNodes(), nodeID)
 	if member == nil || !guard.hasStarted() {
@@ -209,23 +210,14 @@ func (guard *Guard) CheckPeer(ctx context.Context, nodeID uint64) {
 	}
 	// Restore IDs sort by time.
 	response, err := fetchIdentity(ctx, guard.dialer, nodeID, member.Address)
-	if err == nil && response.HasStarted && response.RestoreId > guard.configuration.Ledger.RestoreID {
+	if err == nil && response.HasStarted && !IsRehearsal(response.RestoreId) && response.RestoreId > guard.configuration.Ledger.RestoreID {
 		err := config.WriteSyncedFile(getDataPath(guard.configuration, replacedFileName), []byte(response.RestoreId), 0o600)
 		guard.stopNode(errors.Join(newReplacedError(guard.configuration, response.RestoreId), err))
 	}
 }
 
-// checkCaller refuses a peer of another ledger, and a client that has pinned one.
-func (guard *Guard) checkCaller(hasPolicy bool, requestHeader, responseHeader http.Header) error {
-	if err := guard.placements.CheckLedgerHeader(requestHeader); err != nil {
-		return err
-	}
-	ledger := identity.LedgerIdentity{RestoreID: guard.configuration.Ledger.RestoreID, LedgerID: guard.placements.GetPlacement().LedgerId}
-	return ledgerclient.CheckPin(ledger, hasPolicy, requestHeader, responseHeader)
-}
-
 // WrapHandler returns a handler that serves IdentityService, and calls next unless the node or the caller is refused.
-func (guard *Guard) WrapHandler(policies *policycache.Cache, next http.Handler) http.Handler {
+func (guard *Guard) WrapHandler(next http.Handler) http.Handler {
 	identityPath, identityHandler := peerv1connect.NewIdentityServiceHandler(guard, transport.NewHandlerOptions())
 	nodeID := guard.configuration.Ledger.NodeID
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -233,8 +225,8 @@ func (guard *Guard) WrapHandler(policies *policycache.Cache, next http.Handler) 
 			identityHandler.ServeHTTP(writer, request)
 		} else if refusal := guard.refusal.Load(); refusal != nil {
 			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d does not serve: %s", nodeID, *refusal))
-		} else if err := guard.checkCaller(len(policies.GetPolicies()) > 0, request.Header, writer.Header()); err != nil {
-			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d: %v", nodeID, err))
+		} else if err := guard.checkCall(request, writer.Header()); err != nil {
+			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d does not serve: %v", nodeID, err))
 		} else {
 			next.ServeHTTP(writer, request)
 		}

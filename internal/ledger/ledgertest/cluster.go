@@ -49,8 +49,19 @@ func Start(t testing.TB, topology localcluster.Topology) *Cluster {
 // Initialize is like [Start], but starts no node.
 func Initialize(t testing.TB, topology localcluster.Topology) *Cluster {
 	t.Helper()
-	topology.AggregatorCount = localcluster.NoAggregators
-	files, err := localcluster.Open(localcluster.Options{Directory: t.TempDir(), Topology: topology})
+	return initializeNodes(t, localcluster.Options{Topology: topology})
+}
+
+// InitializeUnnamed is like [Initialize], but the manifest names no ledger, as in a real consortium.
+func InitializeUnnamed(t testing.TB, topology localcluster.Topology) *Cluster {
+	t.Helper()
+	return initializeNodes(t, localcluster.Options{Topology: topology, OmitsLedgerID: true})
+}
+
+func initializeNodes(t testing.TB, options localcluster.Options) *Cluster {
+	t.Helper()
+	options.Directory, options.Topology.AggregatorCount = t.TempDir(), localcluster.NoAggregators
+	files, err := localcluster.Open(options)
 	if err != nil {
 		t.Fatalf("create the cluster's files: %v", err)
 	}

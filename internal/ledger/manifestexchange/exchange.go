@@ -16,8 +16,10 @@ import (
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/rotation"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
@@ -104,6 +106,11 @@ func (exchange *Exchange) StoresManifests() bool {
 
 func (exchange *Exchange) getManifest() *identity.Manifest {
 	return exchange.follower.Manifests.GetManifest()
+}
+
+// DescribeLedger returns the ledger's ID, and whether the node's manifest lets it serve.
+func (exchange *Exchange) DescribeLedger() *pomonav1.LedgerIdentity {
+	return ledgeridentity.DescribeLedger(exchange.placements.GetPlacement(), exchange.getManifest(), exchange.follower.Files.Ledger.RestoreID)
 }
 
 // adoptManifest does nothing if encoded is empty.

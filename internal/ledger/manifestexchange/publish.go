@@ -13,6 +13,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -137,9 +138,13 @@ func (exchange *Exchange) exchangeWithAllPeers(ctx context.Context) (unconfirmed
 }
 
 func (exchange *Exchange) verifyPublication(current, offered *identity.Manifest) error {
-	_, forkErr := current.SelectNewer(offered)
+	newer, forkErr := current.SelectNewer(offered)
 	_, committeeErr := secagg.NewCommittee(offered)
-	if err := cmp.Or(forkErr, committeeErr); err != nil || offered.Sequence <= current.Sequence {
+	if err := cmp.Or(forkErr, committeeErr); err != nil {
+		return err
+	}
+	// So no publication stops the consortium's ledger, and none succeeds at a second ledger, where nobody would fetch it.
+	if err := ledgeridentity.CheckManifest(exchange.placements.GetPlacement(), newer); err != nil || newer == current {
 		return err
 	}
 	if !exchange.StoresManifests() && offered.NeedsCompactFormat() {

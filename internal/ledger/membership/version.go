@@ -2,11 +2,10 @@ package membership
 
 import (
 	"context"
-	"math"
-	"math/rand/v2"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -40,7 +39,7 @@ func (manager *Manager) raiseClusterVersion(ctx context.Context, _ sharding.Grou
 func (manager *Manager) assignLedgerID(ctx context.Context, _ sharding.GroupID, _ uint64) {
 	for manager.Placements.GetPlacement().LedgerId == 0 && transport.Sleep(ctx, retryInterval) == nil {
 		if manager.Placements.GetClusterVersion() >= clusterversion.Third {
-			operation := &statev1.CatalogCommand_AssignLedgerId{AssignLedgerId: 1 + rand.Uint64N(math.MaxUint64)}
+			operation := &statev1.CatalogCommand_AssignLedgerId{AssignLedgerId: uint64(identity.NewLedgerID())}
 			// The next iteration repeats a failed command.
 			_, _ = manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: operation})
 		}

@@ -26,7 +26,11 @@ func (service *Service) GetManifest(ctx context.Context, request *pomonav1.GetMa
 	if err := acquireResponseBytes(ctx, len(encoded)); err != nil {
 		return nil, err
 	}
-	return &pomonav1.GetManifestResponse{Sequence: sequence, Manifest: encoded, IsManifestMissing: isMissing}, nil
+	response := &pomonav1.GetManifestResponse{Sequence: sequence, Manifest: encoded, IsManifestMissing: isMissing}
+	if ledger := service.manifests.DescribeLedger(); !ledger.IsRehearsal {
+		response.LedgerId = ledger.Id
+	}
+	return response, nil
 }
 
 // PublishManifest implements LedgerService.

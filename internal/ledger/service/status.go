@@ -57,7 +57,8 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	current := service.members.Placements.GetPlacement()
 	response.PlacementVersion, response.Rebalancing = current.Version, current.Rebalancing
 	response.ClusterVersion, response.ServerVersions = clusterversion.Normalize(current.ClusterVersion), mergeServerVersions(descriptions)
-	response.Ready = response.ClusterVersion >= clusterversion.MinCompatible
+	response.Ledger = service.manifests.DescribeLedger()
+	response.Ready = response.ClusterVersion >= clusterversion.MinCompatible && response.Ledger.Refusal == ""
 	for _, node := range service.members.Placements.ListNodes() {
 		description, isReachable := descriptions[node.Id]
 		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{
@@ -81,7 +82,8 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 			replica.Leaving = !slices.Contains(placed.GetVoters(), replica.NodeId)
 		}
 		slices.SortFunc(group.Replicas, func(a, b *pomonav1.ReplicaStatus) int { return cmp.Compare(a.NodeId, b.NodeId) })
-		if group.LeaderNodeId == 0 || (group.Kind == pomonav1.GroupKind_GROUP_KIND_DECISION && len(group.Aggregators) == 0) {
+		needsAggregator := group.Kind == pomonav1.GroupKind_GROUP_KIND_DECISION && !response.Ledger.IsRehearsal
+		if group.LeaderNodeId == 0 || (needsAggregator && len(group.Aggregators) == 0) {
 			response.Ready = false
 		}
 	}

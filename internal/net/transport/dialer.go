@@ -63,8 +63,10 @@ func (dialer *Dialer) GetDeploymentID() identity.DeploymentID {
 	return dialer.local.GetManifest().DeploymentID
 }
 
-// GetLedgerPin returns the pin of the ledger that the dialer's identity uses.
-func (dialer *Dialer) GetLedgerPin() *identity.LedgerPin { return &dialer.local.LedgerPin }
+// GetLedgerID returns the ledger that the dialer's manifest names, or zero.
+func (dialer *Dialer) GetLedgerID() identity.LedgerID {
+	return dialer.local.GetManifest().GetLedgerID()
+}
 
 // DialTLS returns a connection to the expected peer at host:port, on which a Server expects
 // HTTP/1.1. ctx and a 10 s timeout bound only the connection's setup.

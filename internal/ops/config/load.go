@@ -110,7 +110,6 @@ func (config *Config) loadIdentity() error {
 		return fmt.Errorf("certificate %s with private_key %s: %w", config.CertificatePath, config.PrivateKeyPath, err)
 	}
 	config.Identity = identity.NewIdentity(identity.NewManifestStore(manifest), credential)
-	LoadLedgerPin(config.Identity.ManifestStore, config.ManifestPath)
 	return nil
 }
 

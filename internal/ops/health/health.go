@@ -12,13 +12,15 @@ import (
 
 // Report is the health of a cluster. Its JSON is the output of "pomona status --json".
 type Report struct {
-	IsReady          bool            `json:"ready"`
-	IsRebalancing    bool            `json:"rebalancing"`
-	PlacementVersion uint64          `json:"placement_version"`
-	Nodes            []Node          `json:"nodes"`
-	Groups           []Group         `json:"groups"`
-	ClusterVersion   uint32          `json:"cluster_version"`
-	ServerVersions   []ServerVersion `json:"server_versions"`
+	IsReady          bool   `json:"ready"`
+	IsRebalancing    bool   `json:"rebalancing"`
+	PlacementVersion uint64 `json:"placement_version"`
+	// LedgerID is empty if the node that answered knows none.
+	LedgerID       string          `json:"ledger_id,omitempty"`
+	Nodes          []Node          `json:"nodes"`
+	Groups         []Group         `json:"groups"`
+	ClusterVersion uint32          `json:"cluster_version"`
+	ServerVersions []ServerVersion `json:"server_versions"`
 	// Aggregators and Trustees are empty unless the status was requested with probe_aggregators.
 	Aggregators []Aggregator     `json:"aggregators"`
 	Trustees    []TrusteeProcess `json:"trustees"`
@@ -92,6 +94,7 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 		Problems: []string{}, Warnings: []string{},
 	}
 	report.addVersions(status)
+	report.addLedgerIdentity(status.GetLedger())
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, groupStatus := range status.GetGroups() {
 		group := newGroup(groupStatus)
@@ -106,7 +109,7 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 		}
 		if group.LeaderNodeID == 0 {
 			report.addRoundProblem("%s has no leader", group.Name)
-		} else if group.Kind == KindDecision && len(group.Aggregators) == 0 {
+		} else if group.Kind == KindDecision && len(group.Aggregators) == 0 && !status.GetLedger().GetIsRehearsal() {
 			report.addRoundProblem("%s has no aggregator", group.Name)
 		}
 		if shards := groupStatus.GetBlockedShards(); len(shards) > 0 {

@@ -41,6 +41,8 @@ type Options struct {
 	// IsDetached makes the processes outlive the caller; StopDetached stops them. Otherwise the
 	// kernel kills them when the caller exits, however it exits.
 	IsDetached bool
+	// OmitsLedgerID gives a new cluster a manifest that names no ledger, as a real consortium or an earlier release has.
+	OmitsLedgerID bool
 	// ConfigureProcess, if set, is called once for each process, whose exported fields are set.
 	ConfigureProcess func(*Process) ProcessOptions
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
@@ -71,6 +72,7 @@ func (cluster *Cluster) loadDeployment() (err error) {
 			TrusteeCount:  topology.TrusteeCount,
 			HospitalCount: topology.HospitalCount,
 			TokenEncoding: topology.TokenEncoding,
+			NamesLedger:   !cluster.options.OmitsLedgerID,
 		},
 	)
 	if err != nil {
@@ -94,6 +96,11 @@ func (cluster *Cluster) writeConfigs() error {
 			cluster.Directory, process.Name, process.Principal, cluster.newProcessConfig(process), loopbackHost, "localhost",
 		); err != nil {
 			return err
+		}
+		if !cluster.isInitialized && process.Principal.Role == identity.RoleLedger && !process.IsStandby {
+			if err := ledgeridentity.PermitFirstInit(process.ConfigPath); err != nil {
+				return err
+			}
 		}
 	}
 	return writer.WriteUserConfigs(cluster.Directory)

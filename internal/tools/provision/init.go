@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
@@ -87,6 +88,11 @@ func Init(directory string, description *Description) (*Inventory, error) {
 		if err := planned.writeFiles(deployment, previousFiles[planned.getPath()]); err != nil {
 			return nil, fmt.Errorf("write the files of %s: %w", planned.name, err)
 		}
+		if planned.file.Ledger != nil && previous == nil && description.Operator == nil {
+			if err := ledgeridentity.PermitFirstInit(planned.getPath()); err != nil {
+				return nil, err
+			}
+		}
 	}
 	text, err := toml.Marshal(inventory)
 	if err != nil {
@@ -136,6 +142,7 @@ func createDeployment(directory string, sizes Sizes) (*identity.Deployment, erro
 			TrusteeCount:  sizes.TrusteeCount,
 			HospitalCount: sizes.HospitalCount,
 			TokenEncoding: sizes.TokenEncoding,
+			NamesLedger:   true,
 		},
 	)
 	if err != nil {

@@ -80,6 +80,7 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 			BinaryPath:       options.BinaryPath,
 			Topology:         topology,
 			ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, injector.ConfigureProcess),
+			OmitsLedgerID:    options.Upgrade.OldBinaryPath != "",
 		},
 	)
 	if err != nil {

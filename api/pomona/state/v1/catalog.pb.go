@@ -1272,8 +1272,11 @@ type Placement struct {
 	// The id and address of each node that has left an address. A configuration
 	// file that still lists it no longer overrides the node's address.
 	FormerAddresses []*v1.LedgerNode `protobuf:"bytes,8,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ledger serves only under a manifest that names ledger_id. It is false for
+	// a ledger from before version 4, which also serves under one that names none.
+	RequiresNaming bool `protobuf:"varint,9,opt,name=requires_naming,json=requiresNaming,proto3" json:"requires_naming,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -1360,6 +1363,13 @@ func (x *Placement) GetFormerAddresses() []*v1.LedgerNode {
 		return x.FormerAddresses
 	}
 	return nil
+}
+
+func (x *Placement) GetRequiresNaming() bool {
+	if x != nil {
+		return x.RequiresNaming
+	}
+	return false
 }
 
 // RaiseClusterVersion is stale unless the placement is at base_version, whose
@@ -2009,7 +2019,7 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x14PlacementCacheRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"\x0e\n" +
-	"\fGetPlacement\"\xda\x02\n" +
+	"\fGetPlacement\"\x83\x03\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.LedgerNodeR\x05nodes\x127\n" +
@@ -2018,7 +2028,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x1b\n" +
 	"\tledger_id\x18\a \x01(\x06R\bledgerId\x12@\n" +
-	"\x10former_addresses\x18\b \x03(\v2\x15.pomona.v1.LedgerNodeR\x0fformerAddresses\"a\n" +
+	"\x10former_addresses\x18\b \x03(\v2\x15.pomona.v1.LedgerNodeR\x0fformerAddresses\x12'\n" +
+	"\x0frequires_naming\x18\t \x01(\bR\x0erequiresNaming\"a\n" +
 	"\x13RaiseClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x9c\x01\n" +

@@ -5,27 +5,93 @@
 A researcher needs loss, accuracy and AUROC, and each is a release about patients. They must pass the same gate and be
 charged like an update.
 
-## Options
+Versions 1 to 3 put the metrics in the first coordinates of a gradient. That needed no new privacy argument, and it failed on the first real
+project, a readmission model with a 7% outcome:
 
-None was built twice; they were compared by what they change.
+- 12 of 12 default evaluations gave no AUROC. The 16 equal bins of probability put most patients in one bin, and a small model had room for no more.
+- The evaluation had the noise of one training round in twenty.
+- The `±` assumed one client at each hospital, and was 41% too low if one hospital had half of them.
+- A negative loss counted as 0, and nothing showed that a clip norm of 1 made the model predict 4.9% for 7.3%.
+
+## One mechanism for each kind of round
 
 | Option | Consequence |
 | --- | --- |
 | A direct transaction at each hospital | No secure sum, so each hospital adds full noise and shows its own metrics |
-| Extra coordinates in every round | Takes part of the clip norm from every gradient, and cannot use held-out patients |
-| A second, short vector for chosen rounds | Two sets of encoding parameters in the context, the trustees, the relay and the ledger's cost |
-| The metrics in the gradient's first coordinates, in chosen rounds | Uploads a full-length vector that is mostly noise; needs 3 + 2 × bins parameters |
+| Extra coordinates in every round | Takes part of the clip norm from every gradient, cannot use held-out patients, and changes the vector of released agents |
+| The metrics in the gradient's first coordinates | The old design. It remains, frozen, for stored studies. |
+| A vector and a noise multiplier of its own | Chosen |
 
-The last one leaves clipping, noise, masks, trustees and charges untouched, so it needs no new privacy argument. The
-aggregator only decodes differently. Its cost is one ordinary round's traffic. A 14-parameter model gets 5 bins.
+The first entry rejected the last option for needing two sets of parameters in five places. That was a wrong guess. The context already carried
+its own length and noise, so relays needed no change, and a relay of version 3 forwards the new sums. The agent, the trustee and the aggregator call
+`Spec.GetMechanism(round)`. Only the ledger needed more: the node that opens an attempt does not know the round's number, so the command carries both costs.
 
-## Details
+The clipped fraction is a coordinate of this vector, and not of a gradient, so a study without an evaluation is still served by agents of version 3.
+One with an evaluation has `format_version` 2, which they refuse to parse.
 
-- The count that every round carries has weight C/8, so its noise is 8 zC. At z = 10 with four clients that is about 90
-  patients, in a cohort of 500. The vector has its own count at weight C/2.
-- Loss and accuracy are centered on zero, which halves their noise for the same norm.
-- Accuracy has its own coordinate, so it also works for several classes, and for an odd number of bins.
-- Negative bins are kept. Clamping would add mass to each empty bin of both labels, and pull AUROC toward 0.5.
-- AUROC is the noisiest metric. Two runs of the tutorial, with 4,000 patients, z = 8 and 16 bins, gave 0.844 and 0.878
-  while accuracy was 0.789 and 0.794.
-- The agent builds the vector from rows, so every framework gets the same layout and bound.
+## The histogram's basis
+
+The AUROC of a rare outcome is a weighted sum over the positives' bins, and every empty bin adds noise to it. The table has the standard deviation of that sum,
+in units of one coordinate's, for logits with a standard deviation of 0.5 on a scale from -10 to 10. Each patient's vector has norm 1. These are computed, not sampled.
+
+| Bins | One-hot | Binary tree | Odd harmonics | Error of the bins alone |
+| --- | --- | --- | --- | --- |
+| 16 | 1.83 | 1.54 | 1.12 | 0.042 |
+| 32 | 2.62 | 1.72 | 1.30 | 0.018 |
+| 64 | 3.73 | 1.87 | 1.44 | 0.005 |
+| 512 | 10.57 | 2.19 | 1.76 | 0.0001 |
+
+With one-hot bins a user must trade noise against bias, and the right number depends on scores that nobody has seen. The odd harmonics are the square root of the
+comparison of two scores, so 512 bins have less noise than 16 one-hot bins. One bin alone has 1.9 times the noise. Damping the high harmonics gained nothing (1.78), and
+raised that to 5.2. My estimate beforehand was 1.1 for the harmonics, which left out that the scores fill only a tenth of the scale.
+
+Leaving out the bins that look empty would lower the noise further, but biases the result exactly when a model is bad for a few positives. It was not built.
+
+The pairs that share a bin can move the AUROC by half their fraction: 0.01 here. A heuristic for the likely error, from each bin's share of a label, missed
+the true value in 6 of 288 noiseless cases, such as saturated or steep models. The certain bound is now added in quadrature, which costs nothing visible beside noise of 0.1.
+
+## An interval for an uneven roster
+
+The noise is z√(m/h), and a researcher may not learn m.
+
+| Option | Consequence |
+| --- | --- |
+| Assume an even roster | The old design: too narrow |
+| Assume the worst roster | 40 times too wide for 2,000 clients |
+| Add noise up to a declared bound, and refuse other rosters | Hides the roster fully. It wastes allowance, and a researcher must guess a roster that they cannot see. |
+| Publish the real deviation, rounded | A deterministic function of the roster. Steps of √2 told 3 clients from 4. |
+| Measure the noise in 32 coordinates that are zero for every patient | Chosen |
+
+The interval is then a function of the released sum alone, right for any roster and any dropouts, with Student's quantile of 2.04. It does show the noise's size,
+to 12% in one round. So do the histogram's empty bins, the spread of repeated evaluations, and far more exactly one update of a large model. No right interval can hide it without
+adding noise. It gives the ratio m/h roughly, and no count.
+
+Ratios use Fieller's interval, since a group's positives may be only a few times their noise.
+
+## The default noise
+
+The evaluations get a third of the study's cost. On the readmission data at 1/150 of an allowance, a fifth gave an AUROC of ±0.15, which mostly included 0.5. A third gives ±0.12 for
+10% more training noise, and a half would give ±0.10 for 26% more. Evaluation does not sample: at an equal cost a sample has no less noise, and an error of its own.
+
+Half of a patient's squared norm goes to the histogram, 14% to the label, 12% to the loss, 10% to the prediction, and 2 to 4% to each of the others. That split is a judgment
+from the predicted widths, and was not searched. The loss is clamped to ±`max_loss`, which doubles its noise, so that a negative loss needs no setting.
+
+## Coverage
+
+`go test ./internal/study/evaluation -run 'Cover|SmallShare' -v -repeats 2000 -diabetes PATH` uses the agents' encoding and noise. It has 14,000 held-out patients of the UCI dataset 296, and
+a study of 20 rounds that costs 1/150 of epsilon 8 at delta 1e-8.
+
+| Roster | AUROC's half-width | Its coverage | Coverage of the other figures |
+| --- | --- | --- | --- |
+| 4 clients at 4 hospitals | 0.118 | 94.3% | 93.8% to 97.6% |
+| 100 clients, 50 at one hospital | 0.141 | 94.2% | 94.2% to 96.8% |
+| 400 clients, 398 at one hospital, at z = 0.3 | 0.035 | 98.3% | 93.5% to 96.9% |
+| 40 clients, grouped by sex: all, women, men | 0.144, 0.255, 0.286 | 96.1%, 95.2%, 95.1% | 94.0% to 98.2% |
+
+The standard error is 0.5%. The values near 97.5% are of a fraction that is exactly 0, which an interval can miss on one side only. The intervals are right and
+wide: with 1,000 positives, this share tells a working model from a useless one, and does not rank two models.
+
+## Storage
+
+A report with groups can have 0.6 MB, and a study's record is rewritten in every round. So the record and the audit log have only the overall figures, and the report is a
+value beside the version's weights. The release pins that version, which reuses the limit on pins and gives the researcher a way to free it.

@@ -26,3 +26,15 @@ func TestSampledOverlapBoundsTrueCost(t *testing.T) {
 		}
 	}
 }
+
+// Two tokens in one unsampled evaluation cost four times one token's charge, however cheap the sampled training rounds are.
+func TestOverlapCoversTheEvaluationsOfASampledStudy(t *testing.T) {
+	const evaluationUnits = 1e15
+	spec := &pomonav1.StudySpec{
+		NoiseMultiplier: 100, SamplingRate: 0.01, FormatVersion: 2, Evaluation: &pomonav1.EvaluationSpec{Interval: 5, NoiseMultiplier: 1},
+	}
+	spend := &pomonav1.StudySpend{RoundCount: 1, CommittedUnits: evaluationUnits}
+	if units := boundStudyOverlap(spec, []*pomonav1.StudySpend{spend, spend}, 2); units < 2*evaluationUnits || units > 2.1*evaluationUnits {
+		t.Errorf("the bound is %d units, expected just over %v", units, 2*evaluationUnits)
+	}
+}

@@ -1,6 +1,7 @@
 package evaluation
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -218,5 +219,16 @@ func TestValidateSpec(t *testing.T) {
 	spec := newFirstFormatSpec(&pomonav1.EvaluationSpec{NoiseMultiplier: 1}, testParameterCount)
 	if err := ValidateSpec(spec, testParameterCount); err == nil || !strings.Contains(err.Error(), "require format_version 2") {
 		t.Errorf("error is %v, expected a refusal of a setting that format_version 1 would ignore", err)
+	}
+}
+
+// The agents of one round may be of different releases, so a change of these values needs a new format_version.
+func TestVectorLayoutIsDurable(t *testing.T) {
+	spec := newSpec(&pomonav1.EvaluationSpec{ScoreBinCount: 4, GroupBy: listTestAttributes()[:1]})
+	vector := NewEncoder(spec).EncodePatient(Patient{[]Row{{Loss: 2, Label: 1, Prediction: 0.4}}, new(5.0), map[string]string{"sex": "M"}})
+	const block = "0.141 0.122 0.000 0.141 0.000 -0.141 0.000 0.265 0.089 0.000 0.000 0.000 0.000 0.306 0.306 -0.177 0.177 "
+	expected := strings.Repeat("0.000 ", 32) + block + strings.Repeat("0.000 ", 17) + block
+	if actual := strings.Trim(fmt.Sprintf("%.3f", vector), "[]") + " "; actual != expected {
+		t.Errorf("the vector is %s, expected %s", actual, expected)
 	}
 }

@@ -51,27 +51,38 @@ func TestOpenRefusesDamageBeforeTheManifestsLastRecord(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: without the chain of [storage.Engine], which earlier releases did
-// not write, a damaged last record cannot be told from a torn one.
+// Pebble keeps the write-ahead log of a flush for reuse, and can replay it, unless a start has flushed it.
 func TestOpenRefusesDamageToTheManifestsLastRecord(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	openDisk := func() (*Disk, error) {
-		return Open(fileSystem, "data", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	for _, isFlushedByStart := range []bool{false, true} {
+		fileSystem := vfs.NewMem()
+		openDisk := func() (*Disk, error) {
+			return Open(fileSystem, "data", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+		}
+		disk := testutil.Must(openDisk())
+		for _, key := range []string{"first", "second"} {
+			disk.Write(storage.Batch{{Kind: storage.OperationSet, Key: []byte(key), Value: []byte("value")}}, true)
+			if isFlushedByStart {
+				testutil.RequireNoError(t, disk.Close())
+				disk = testutil.Must(openDisk())
+			} else {
+				disk.FlushMemtable()
+			}
+		}
+		testutil.RequireNoError(t, disk.Close())
+		path := testutil.Must(pebble.Peek("data", fileSystem)).ManifestFilename
+		damaged := testutil.Must(readFile(fileSystem, path))
+		damaged[len(damaged)-1] ^= 1
+		file := testutil.Must(fileSystem.Create(path, vfs.WriteCategoryUnspecified))
+		testutil.Must(file.Write(damaged))
+		testutil.RequireNoError(t, file.Close())
+		disk, err := openDisk()
+		if errors.Is(err, storage.ErrCorrupt) != isFlushedByStart {
+			t.Errorf("error is %v, expected %v: %t", err, storage.ErrCorrupt, isFlushedByStart)
+		}
+		if err == nil {
+			_, closer, err := disk.database.Get([]byte("second"))
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, errors.Join(closer.Close(), disk.Close()))
+		}
 	}
-	disk := testutil.Must(openDisk())
-	disk.Write(storage.Batch{{Kind: storage.OperationSet, Key: []byte("key"), Value: []byte("value")}}, true)
-	disk.FlushMemtable()
-	testutil.RequireNoError(t, disk.Close())
-	path := testutil.Must(pebble.Peek("data", fileSystem)).ManifestFilename
-	damaged := testutil.Must(readFile(fileSystem, path))
-	damaged[len(damaged)-1] ^= 1
-	file := testutil.Must(fileSystem.Create(path, vfs.WriteCategoryUnspecified))
-	testutil.Must(file.Write(damaged))
-	testutil.RequireNoError(t, file.Close())
-	disk, err := openDisk()
-	if err != nil {
-		t.Fatalf("error is %v: if the bug is fixed, make this the expected result and delete the known issue", err)
-	}
-	testutil.RequireNoError(t, disk.Close())
-	t.Skip("expected failure: the store opens without the table of its last flush")
 }

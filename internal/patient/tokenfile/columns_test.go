@@ -54,6 +54,7 @@ func TestEnrollmentRefusesDataInUndeclaredColumns(t *testing.T) {
 		"token;Geb\xfchr\n$A;1\n":                              "Gebühr",
 		"token;Gebu\u0308hr\n$A;1\n":                           "Gebühr",
 		",#,token\n0,1,$A\n":                                   "column-1,column-2",
+		"Token;,;Prior Spend\n$A;0;1\n":                        "column-2",
 		"token,$B\n$A,1\n":                                     "column-2",
 		"Patient,Privacy\nToken,loss\n$A,1\n":                  "loss",
 		"Prior spend,,\n2024,2025,token\n0,exhausted,$A\n":     "2024,2025",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 )
@@ -64,6 +65,7 @@ func findHeader(lines []string, options Options) (*header, error) {
 			return nil, fmt.Errorf("line %d is binary data, such as a workbook, an archive or UTF-16 without a byte-order mark: "+
 				"save the file as CSV in UTF-8", start+1)
 		}
+		fields, headerDelimiter, nameLength := []string(nil), byte(0), math.MaxInt
 		for index, delimiter := range []byte(delimiters) {
 			row := parseRow(text, delimiter)
 			// A title's quote may lack its pair, so only a valid row without a token extends over several lines.
@@ -72,10 +74,14 @@ func findHeader(lines []string, options Options) (*header, error) {
 				continue
 			}
 			rowStarts[index] = start + len(row.lines)
-			if slices.Contains(normalizeNames(row.fields), normalizeName(options.TokenColumn)) &&
-				(len(row.fields) > 1 || !strings.ContainsAny(lines[start], delimiters)) {
-				return newHeader(row.fields, delimiter, start+1, options)
+			// Names match without their punctuation, so "token;" does too. The right delimiter leaves the shortest cell.
+			position := slices.Index(normalizeNames(row.fields), normalizeName(options.TokenColumn))
+			if position >= 0 && len(row.fields[position]) < nameLength && (len(row.fields) > 1 || !strings.ContainsAny(lines[start], delimiters)) {
+				fields, headerDelimiter, nameLength = row.fields, delimiter, len(row.fields[position])
 			}
+		}
+		if fields != nil {
+			return newHeader(fields, headerDelimiter, start+1, options)
 		}
 	}
 	cause := fmt.Sprintf("no header in the first %d lines", maxHeaderLine)

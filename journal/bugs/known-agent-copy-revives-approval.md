@@ -15,4 +15,4 @@ has no record of approvals.
 
 **Tests.** `TestCopiedApprovalIsSuspendedUntilApprovedAgain`, `TestSnapshotOrFirstVersionCopyRevivesNoApproval` and
 `TestSnapshotOfTheDataDirectoryRestoresNoUsedRound`.
-`TestSnapshotOfBothDirectoriesRevivesApproval` is expected to fail.
+A snapshot of both is a [stated limit](../leads-of-version-3.md#limits-that-no-design-removes).

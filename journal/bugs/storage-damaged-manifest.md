@@ -24,4 +24,4 @@ record has the same bytes as a write that a power loss tore. And once that relea
 `TestOpenDetectsEveryLostWriteThatAnotherFollows` loses every subset of five writes. `TestOpenRefusesDamageBeforeTheManifestsLastRecord` inverts a bit of each byte, and tears the file at each.
 `TestChainStaysValidUnderEarlierRelease` covers a rollback.
 `TestDamagedMetadataFileStopsNodeOrIsHarmless` damages every other file of a node's data directory.
-`TestOpenRefusesDamageToTheManifestsLastRecord` is expected to fail.
+Version 4 [also refuses](../leads-of-version-3.md#damage-to-the-last-record-of-pebbles-manifest) a damaged last flush.

@@ -144,11 +144,6 @@ func (draft *Draft) EncodeJSON() []byte {
 	return draft.encodeChain(compactFormatVersion)
 }
 
-// NeedsCompactFormat reports whether the manifest's file has a format that releases below cluster version 3 refuse.
-func (manifest *Manifest) NeedsCompactFormat() bool {
-	return manifest.ToDraft().encodeChain(manifestFormatVersion) == nil
-}
-
 // encodeChain returns nil if the file exceeds MaxManifestBytes in manifestFormatVersion.
 func (draft *Draft) encodeChain(formatVersion int) (chain []byte) {
 	if draft.Previous != nil {

@@ -21,7 +21,7 @@ func TestChainOfManyRevocationsFitsAManifestFile(t *testing.T) {
 	for index := range 480 {
 		revocation := identity.Revocation{Principal: fmt.Sprintf("researcher/%s-%d", strings.Repeat("r", 40), index), Key: identity.SigningPublicKey{1}}
 		manifest := addManifest(func(draft *identity.Draft) { draft.AddRevocation(revocation) })
-		if index == 2 && (manifest.NeedsCompactFormat() || bytes.Contains(manifest.EncodeJSON(), []byte("inherited"))) {
+		if index == 2 && bytes.Contains(manifest.EncodeJSON(), []byte("inherited")) {
 			t.Fatal("a short chain has the compact format, which earlier releases refuse")
 		}
 	}
@@ -33,8 +33,9 @@ func TestChainOfManyRevocationsFitsAManifestFile(t *testing.T) {
 	encoded := last.EncodeJSON()
 	parsed, err := identity.ParseManifest(encoded)
 	testutil.RequireNoError(t, err)
-	if !last.NeedsCompactFormat() || parsed.GetDigest() != last.GetDigest() || !bytes.Equal(parsed.EncodeJSON(), encoded) {
-		t.Errorf("NeedsCompactFormat is %t and the digest is %s, expected true, %s and the same file",
-			last.NeedsCompactFormat(), parsed.GetDigest(), last.GetDigest())
+	isCompact := bytes.Contains(encoded, []byte("inherited"))
+	if !isCompact || parsed.GetDigest() != last.GetDigest() || !bytes.Equal(parsed.EncodeJSON(), encoded) {
+		t.Errorf("isCompact is %t and the digest is %s, expected true, %s and the same file",
+			isCompact, parsed.GetDigest(), last.GetDigest())
 	}
 }

@@ -37,10 +37,10 @@ func initializeSeparateLedgers(t *testing.T) *ledgertest.Cluster {
 	return cluster
 }
 
-// newAPICaller returns a caller that sends each call once, with no ledger ID. An aggregator has version 3, and any other role states none.
+// newAPICaller returns a caller that sends each call once, with no ledger ID. A server has version 3, and any other role states none.
 func newAPICaller(t *testing.T, cluster *ledgertest.Cluster, principal string, nodeID uint64) pomonav1connect.LedgerServiceClient {
 	dialer := transport.NewDialer(identitytest.IssueIdentity(t, cluster.Deployment, principal), nil).WithVersion(clusterversion.First)
-	if strings.HasPrefix(principal, "aggregator/") {
+	if strings.HasPrefix(principal, "aggregator/") || strings.HasPrefix(principal, "trustee/") {
 		dialer = dialer.WithVersion(clusterversion.Third)
 	}
 	httpClient := dialer.NewControlClient(transport.Peer{Role: identity.RoleLedger})

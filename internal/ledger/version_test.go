@@ -46,15 +46,27 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	checkError(t, err, apierror.Unavailable, refusal)
 	oldNode := peerv1connect.NewPeerServiceClient(dialAsVersion(t, f.Cluster, "ledger/2", 1))
 	checkError(t, getError(oldNode.ListReplicas(f.ctx, &peerv1.ListReplicasRequest{})), apierror.Unavailable, refusal)
-	testutil.Must(newClient("aggregator/second", 2).RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1}))
-	testutil.Must(newClient("relay/hospital-0/old", 1).GetManifest(f.ctx, &pomonav1.GetManifestRequest{}))
+	for principal, expectedReason := range map[string]pomonav1.ErrorReason{
+		"aggregator/second": apierror.Unavailable, "trustee/hospital-0/trustee-0": apierror.Unavailable,
+		"client/hospital-0/second": apierror.InvalidArgument, "operator/second": apierror.InvalidArgument,
+	} {
+		checkError(t, getError(newClient(principal, 2).GetLayout(f.ctx, &pomonav1.GetLayoutRequest{})), expectedReason,
+			principal+" has version 2, but this ledger node has version 4")
+	}
+	checkError(t, getError(newClient("relay/hospital-0/old", 1).GetManifest(f.ctx, &pomonav1.GetManifestRequest{})), apierror.Unavailable, refusal)
+	testutil.Must(newClient("aggregator/third", 3).RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1}))
+	// A caller of the API announces no version.
+	testutil.Must(newClient("client/hospital-0/script", 1).ListPolicies(f.ctx, &pomonav1.ListPoliciesRequest{}))
 
 	status := testutil.Must(f.NewClient("operator/admin", 2).GetStatus(f.ctx, &pomonav1.GetStatusRequest{}))
 	versions := map[string]uint32{"cluster": status.ClusterVersion, "node": status.Nodes[0].Version}
 	for _, server := range status.ServerVersions {
 		versions[server.Principal] = server.Version
 	}
-	expected := map[string]uint32{"cluster": 4, "node": 4, "aggregator/old": 1, "aggregator/second": 2, "relay/hospital-0/old": 1}
+	expected := map[string]uint32{
+		"cluster": 4, "node": 4, "aggregator/old": 1, "aggregator/second": 2, "aggregator/third": 3,
+		"relay/hospital-0/old": 1, "trustee/hospital-0/trustee-0": 2,
+	}
 	checkEqual(t, "versions", versions, expected)
 
 	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 5)
@@ -122,9 +134,9 @@ func TestClusterVersionAwaitsEveryNode(t *testing.T) {
 			oldNode := serveAsFirstVersion(t, cluster, 4)
 			cluster.StartNodes(1, 2, 3)
 			operator := cluster.NewClient("operator/admin", 1)
-			unretried := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, cluster, "operator/admin", 2))
+			unretried := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, cluster, "operator/admin", 3))
 			waitForRefusal := func(awaited string) {
-				expected := "the call needs cluster version 2, but node 1 knows version 1; " +
+				expected := "the call needs cluster version 3, but node 1 knows version 1; " +
 					"upgrade, start or remove ledger nodes " + awaited
 				testutil.WaitUntil(t, expected, func() bool {
 					_, err := unretried.CreatePolicy(ctx, newPolicyRequest("early", capacityUnits))

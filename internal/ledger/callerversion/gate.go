@@ -1,4 +1,4 @@
-// Package callerversion refuses the ledger nodes and aggregators whose version is too low, and remembers the
+// Package callerversion refuses the callers whose version is too low, and remembers the
 // version of each server that calls this node.
 package callerversion
 
@@ -47,14 +47,14 @@ func NewGate(getClusterVersion func() uint32, logger *slog.Logger) *Gate {
 
 // GetMinVersion returns the lowest version of role that a cluster at clusterVersion serves.
 func GetMinVersion(role identity.Role, clusterVersion uint32) uint32 {
-	switch role {
-	case identity.RoleLedger:
+	if role == identity.RoleLedger {
 		return max(clusterVersion, clusterversion.MinCompatible)
-	case identity.RoleAggregator:
-		return clusterversion.MinCompatible
-	default:
-		return clusterversion.First
 	}
+	return clusterversion.MinCompatible
+}
+
+func isServer(role identity.Role) bool {
+	return role == identity.RoleLedger || role == identity.RoleAggregator || role == identity.RoleTrustee || role == identity.RoleRelay
 }
 
 // WrapHandler returns a handler that checks each request before it calls next.
@@ -62,10 +62,15 @@ func (gate *Gate) WrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, version := transport.GetPrincipal(request.Context()), transport.GetCallerVersion(request.Context())
 		gate.recordCall(caller, version)
-		if minVersion := GetMinVersion(caller.Role, gate.getClusterVersion()); version < minVersion {
-			// The error is retryable, so that an aggregator tries a node of its own version, and does not
-			// fail a round that it has charged.
-			err := apierror.New(apierror.Unavailable,
+		// A program that calls the API directly announces no version, just as the first release. Only a server must be a release.
+		isAPICaller := version == clusterversion.First && !isServer(caller.Role)
+		if minVersion := GetMinVersion(caller.Role, gate.getClusterVersion()); version < minVersion && !isAPICaller {
+			// A server's error is retryable, so that it tries another node, and fails no round that has been charged.
+			reason := apierror.InvalidArgument
+			if isServer(caller.Role) {
+				reason = apierror.Unavailable
+			}
+			err := apierror.New(reason,
 				"%s has version %d, but this ledger node has version %d and requires at least version %d: upgrade %[1]s",
 				caller, version, clusterversion.Current, minVersion)
 			gate.logRefusal(caller, err)
@@ -84,7 +89,7 @@ func (gate *Gate) logRefusal(caller identity.Principal, err error) {
 }
 
 func (gate *Gate) recordCall(caller identity.Principal, version uint32) {
-	if role := caller.Role; role != identity.RoleAggregator && role != identity.RoleTrustee && role != identity.RoleRelay {
+	if !isServer(caller.Role) || caller.Role == identity.RoleLedger {
 		return
 	}
 	value, found := gate.lastCalls.Load(caller)

@@ -33,6 +33,8 @@ type Client struct {
 	getLedgerID func() identity.LedgerID
 	nodes       *nodeSelector
 	hedgeCount  atomic.Int32
+	// isLedgerCompatible is set once a node has stated a cluster version that this release works with.
+	isLedgerCompatible atomic.Bool
 	// budgets maps a budgetKey to its *retryBudget.
 	budgets sync.Map
 	// downErrors maps a sharding.GroupID to the error that reported it down, until some node answers a call for it.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,12 +58,7 @@ func (client *Client) ExcuseNode(ctx context.Context, request *pomonav1.ExcuseNo
 
 // CreatePolicy calls LedgerService.CreatePolicy.
 func (client *Client) CreatePolicy(ctx context.Context, request *pomonav1.CreatePolicyRequest) (*pomonav1.CreatePolicyResponse, error) {
-	if request.MaxAllowanceShare > 0 && request.MaxAllowanceShare < 1 {
-		if err := client.requireClusterVersion(ctx, "max_allowance_share", 2); err != nil {
-			return nil, err
-		}
-	}
-	return callLedger(ctx, client, stub.CreatePolicy, request, smallCall)
+	return callLedger(ctx, client, requireCompatibleLedger(client, stub.CreatePolicy), request, smallCall)
 }
 
 // UpdatePolicy calls LedgerService.UpdatePolicy.
@@ -88,15 +82,7 @@ func (client *Client) EnrollPatients(
 ) (*pomonav1.EnrollPatientsResponse, error) {
 	request = proto.CloneOf(request)
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
-	response, err := callLedger(ctx, client, stub.EnrollPatients, request, largeCall)
-	// Version 1 records a prior spend only for a new patient. Repeating the call after the upgrade records the rest.
-	spends := request.PriorSpendUnits
-	if err == nil && int(response.EnrolledCount) < len(spends) && slices.Max(spends) > 0 {
-		if err := client.requireClusterVersion(ctx, "prior_spend_units of enrolled patients", 2); err != nil {
-			return nil, err
-		}
-	}
-	return response, err
+	return callLedger(ctx, client, requireCompatibleLedger(client, stub.EnrollPatients), request, largeCall)
 }
 
 // ResolvePatients calls LedgerService.ResolvePatients.
@@ -346,13 +332,7 @@ func (client *Client) GetUploadCharge(
 func (client *Client) MergePatients(
 	ctx context.Context, request *pomonav1.MergePatientsRequest,
 ) (*pomonav1.MergePatientsResponse, error) {
-	sendMerge := func(node stub, ctx context.Context, request *pomonav1.MergePatientsRequest) (*pomonav1.MergePatientsResponse, error) {
-		if err := checkMergeVersion(ctx, node); err != nil {
-			return nil, err
-		}
-		return node.MergePatients(ctx, request)
-	}
-	return callLedger(ctx, client, sendMerge, request, largeCall)
+	return callLedger(ctx, client, requireCompatibleLedger(client, stub.MergePatients), request, largeCall)
 }
 
 // WithdrawPatients calls LedgerService.WithdrawPatients.

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 // ListStudies calls LedgerService.ListStudies. Unless request asks for one page, it joins all pages.
@@ -17,10 +16,7 @@ func (client *Client) ListStudies(ctx context.Context, request *pomonav1.ListStu
 	joined := &pomonav1.ListStudiesResponse{}
 	for request = (&pomonav1.ListStudiesRequest{Paged: true}); ; {
 		page, err := client.ListStudies(ctx, request)
-		if apierror.GetReason(err) == apierror.InvalidArgument {
-			// A node of version 2 refuses the fields of a page.
-			return callLedger(ctx, client, stub.ListStudies, &pomonav1.ListStudiesRequest{}, largeCall)
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		joined.Studies = append(joined.Studies, page.Studies...)

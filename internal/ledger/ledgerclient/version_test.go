@@ -8,20 +8,15 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-func TestFirstVersionGetsNoFieldThatItWouldIgnore(t *testing.T) {
-	// The nodes' empty responses state no cluster version.
-	client, ctx := new(fakeNodes).newClient(), t.Context()
-	_, err := client.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{MaxAllowanceShare: 0.1})
-	testutil.RequireErrorText(t, err, "max_allowance_share needs cluster version 2, but the cluster has version 1")
-	_, err = client.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{PriorSpendUnits: []uint64{0, 7}})
-	testutil.RequireErrorText(t, err, "prior_spend_units of enrolled patients needs cluster version 2")
-	testutil.Must(client.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{MaxAllowanceShare: 1}))
-	testutil.Must(client.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{PriorSpendUnits: []uint64{0, 0}}))
-}
-
-func TestNodeOfAnEarlierVersionGetsNoMerge(t *testing.T) {
+func TestLedgerOfFirstVersionGetsNoCallThatItWouldMisread(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, err := new(fakeNodes).newClient().MergePatients(t.Context(), &pomonav1.MergePatientsRequest{})
-		testutil.RequireErrorText(t, err, "a merge needs cluster version 3")
+		// The nodes' empty responses state no cluster version.
+		client, ctx := new(fakeNodes).newClient(), t.Context()
+		_, policyErr := client.CreatePolicy(ctx, &pomonav1.CreatePolicyRequest{MaxAllowanceShare: 0.1})
+		_, enrollmentErr := client.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{})
+		_, mergeErr := client.MergePatients(ctx, &pomonav1.MergePatientsRequest{})
+		for _, err := range []error{policyErr, enrollmentErr, mergeErr} {
+			testutil.RequireErrorText(t, err, "the ledger has version 1, but this program has version 4")
+		}
 	})
 }

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
@@ -143,25 +141,6 @@ func (locator *Locator) runBatch(started *batch) {
 		// The batch's timeout must not pass for a caller's deadline.
 		started.err = apierror.New(apierror.Unavailable, "locate studies within %v: %v", locator.Timeout, started.err)
 	}
-}
-
-// Ledger is the part of the ledger's API that FetchFromLedger uses.
-type Ledger interface {
-	LocateStudies(context.Context, *pomonav1.LocateStudiesRequest) (*pomonav1.LocateStudiesResponse, error)
-	GetStudy(context.Context, *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error)
-}
-
-// FetchFromLedger locates names in one call. A hospital may upgrade before the operator, and a ledger of version 1
-// denies that call, so it then gets one GetStudy for each name.
-func FetchFromLedger(ctx context.Context, ledger Ledger, names []string) ([]*pomonav1.StudyLocation, error) {
-	response, err := ledger.LocateStudies(ctx, &pomonav1.LocateStudiesRequest{Studies: names})
-	if connect.CodeOf(err) != connect.CodePermissionDenied {
-		return response.GetLocations(), err
-	}
-	return ReadEachStudy(names, func(name string) (*pomonav1.Study, error) {
-		response, err := ledger.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: name})
-		return response.GetStudy(), err
-	}), nil
 }
 
 // ReadEachStudy calls readStudy for all names concurrently.

@@ -10,8 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"connectrpc.com/connect"
-
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -89,29 +87,5 @@ func TestShortResponseIsAnError(t *testing.T) {
 	locator.Fetch = func(context.Context, []string) ([]*pomonav1.StudyLocation, error) { return nil, nil }
 	if _, err := locator.LocateStudy(t.Context(), "study"); err == nil {
 		t.Error("error is nil, expected one for 0 locations")
-	}
-}
-
-type versionOneLedger struct{}
-
-func (versionOneLedger) LocateStudies(
-	context.Context, *pomonav1.LocateStudiesRequest,
-) (*pomonav1.LocateStudiesResponse, error) {
-	return nil, connect.NewError(connect.CodePermissionDenied, errors.New("no role may call this method"))
-}
-
-func (versionOneLedger) GetStudy(
-	_ context.Context, request *pomonav1.GetStudyRequest,
-) (*pomonav1.GetStudyResponse, error) {
-	if request.Study != "study" {
-		return nil, apierror.New(apierror.NotFound, "study %q does not exist", request.Study)
-	}
-	return &pomonav1.GetStudyResponse{Study: &pomonav1.Study{AggregatorAddress: "holder"}}, nil
-}
-
-func TestLedgerOfVersionOneGetsGetStudy(t *testing.T) {
-	locations, err := FetchFromLedger(t.Context(), versionOneLedger{}, []string{"absent", "study"})
-	if err != nil || locations[0].Error.GetReason() != apierror.NotFound || locations[1].AggregatorAddress != "holder" {
-		t.Errorf("locations are %v with error %v, expected NotFound and address holder", locations, err)
 	}
 }

@@ -25,7 +25,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
@@ -99,11 +98,6 @@ func (exchange *Exchange) Run(ctx context.Context) {
 		exchange.checkIsolation, exchange.checkCatalogIsolation)
 }
 
-// StoresManifests reports whether the cluster version lets commands carry manifests and their sequences.
-func (exchange *Exchange) StoresManifests() bool {
-	return exchange.placements.GetClusterVersion() >= clusterversion.Third
-}
-
 func (exchange *Exchange) getManifest() *identity.Manifest {
 	return exchange.follower.Manifests.GetManifest()
 }
@@ -140,7 +134,7 @@ func (exchange *Exchange) adoptCatalogManifest(context.Context) error {
 // or before version 3.
 func (exchange *Exchange) recordPinnedManifest(ctx context.Context) error {
 	manifest := exchange.getManifest()
-	if manifest.Sequence == 1 || !exchange.StoresManifests() {
+	if manifest.Sequence == 1 {
 		return nil
 	}
 	if result, err := exchange.router.QueryLocalCatalog(exchange.newCatalogQuery()); err == nil && result.ManifestSequence < manifest.Sequence {

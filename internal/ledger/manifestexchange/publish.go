@@ -34,15 +34,13 @@ func (exchange *Exchange) PublishManifest(
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}
-	if exchange.StoresManifests() {
-		// An earlier call may have recorded a manifest that this node lacks, and failed before its answer.
-		result, err := exchange.router.QueryCatalog(router.WithLargeResult(ctx), exchange.newCatalogQuery())
-		if err != nil {
-			return nil, err
-		}
-		if err := exchange.adoptManifest(result.Manifest, identity.ParseGzipManifest); err != nil {
-			return nil, apierror.New(apierror.Unavailable, "node %d: the catalog's manifest: %v", exchange.nodeID, err)
-		}
+	// An earlier call may have recorded a manifest that this node lacks, and failed before its answer.
+	result, err := exchange.router.QueryCatalog(router.WithLargeResult(ctx), exchange.newCatalogQuery())
+	if err != nil {
+		return nil, err
+	}
+	if err := exchange.adoptManifest(result.Manifest, identity.ParseGzipManifest); err != nil {
+		return nil, apierror.New(apierror.Unavailable, "node %d: the catalog's manifest: %v", exchange.nodeID, err)
 	}
 	for {
 		current := exchange.getManifest()
@@ -92,19 +90,16 @@ func selectNextStep(current, offered *identity.Manifest) *identity.Manifest {
 	panic("the first manifest removes no trustee")
 }
 
-// recordManifest orders manifest in the catalog. From version 3 that stores it, and so publishes it.
+// recordManifest stores manifest in the catalog, which publishes it.
 func (exchange *Exchange) recordManifest(ctx context.Context, manifest *identity.Manifest) error {
-	record := &statev1.RecordManifest{Digests: make([][]byte, manifest.Sequence)}
+	record := &statev1.RecordManifest{Digests: make([][]byte, manifest.Sequence), Manifest: manifest.EncodeGzip()}
 	for link := range manifest.IterateChain() {
 		digest := link.GetDigest()
 		record.Digests[link.Sequence-1] = digest[:]
 	}
-	if exchange.StoresManifests() {
-		record.Manifest = manifest.EncodeGzip()
-	}
 	command := &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RecordManifest{RecordManifest: record}}
 	_, conflict := exchange.router.ProposeToCatalog(ctx, command)
-	if apierror.GetReason(conflict) != apierror.Conflict || record.Manifest == nil {
+	if apierror.GetReason(conflict) != apierror.Conflict {
 		return conflict
 	}
 	// Version 2 recorded the digest of a publication that then failed. That digest may be replaced if no node has its manifest.
@@ -146,9 +141,6 @@ func (exchange *Exchange) verifyPublication(current, offered *identity.Manifest)
 	// So no publication stops the consortium's ledger, and none succeeds at a second ledger, where nobody would fetch it.
 	if err := ledgeridentity.CheckManifest(exchange.placements.GetPlacement(), newer); err != nil || newer == current {
 		return err
-	}
-	if !exchange.StoresManifests() && offered.NeedsCompactFormat() {
-		return fmt.Errorf("the chain of manifest %d needs a format that earlier releases refuse: upgrade every ledger node first", offered.Sequence)
 	}
 	for link := range offered.IterateChain() {
 		if link.Sequence <= current.Sequence {

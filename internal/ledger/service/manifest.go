@@ -88,7 +88,7 @@ func (service *Service) checkTrusteeRemovals(ctx context.Context, current, next 
 // that is in flight, or that passes through a node with an earlier manifest, could follow the check for charged rounds.
 func (service *Service) fenceEarlierCommittees(ctx context.Context, current *identity.Manifest) error {
 	sequence := current.FindCommitteeSequence()
-	if sequence == 1 || !service.manifests.StoresManifests() {
+	if sequence == 1 {
 		return nil
 	}
 	return service.proposeToDecisionGroups(ctx, &statev1.DecisionCommand{
@@ -121,9 +121,6 @@ func (service *Service) checkSigners(ctx context.Context, group sharding.GroupID
 		}
 		return 0, apierror.New(apierror.Stale, "%d of the %d signers are trustees of manifest %d, expected all and at least %d",
 			count, len(packages), manifest.Sequence, manifest.GetTrusteeQuorum())
-	}
-	if !service.manifests.StoresManifests() {
-		return 0, nil
 	}
 	return manifest.Sequence, nil
 }

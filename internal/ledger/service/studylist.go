@@ -105,10 +105,7 @@ func (service *Service) readStudyPage(ctx context.Context, cursors []*pomonav1.S
 			page.UnavailableDecisionGroups = append(page.UnavailableDecisionGroups, next.DecisionGroup)
 		}
 		for _, study := range result.Studies {
-			// A leader of version 2 ignores after_name.
-			if study.Name > next.AfterName {
-				page.Studies, next.AfterName = append(page.Studies, study), study.Name
-			}
+			page.Studies, next.AfterName = append(page.Studies, study), study.Name
 		}
 		if result.HasMoreStudies {
 			page.NextCursors = append(page.NextCursors, next)

@@ -17,9 +17,9 @@ const (
 	Fourth uint32 = 4
 	// Current is the version of this binary, and the highest that it supports.
 	Current = Fourth
-	// MinCompatible is the lowest version of a ledger node or aggregator that this binary works with, and of a
-	// group to which it proposes anything but maintenance.
-	MinCompatible uint32 = 2
+	// MinCompatible is the lowest version of a process that this binary works with, and of a group to which it
+	// proposes anything but maintenance. The data of every version still opens.
+	MinCompatible = Third
 )
 
 // Normalize returns the version that a message's field denotes. The first release leaves the field zero.

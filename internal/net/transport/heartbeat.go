@@ -11,7 +11,7 @@ import (
 // HTTP/1.1 has no pings, and a sender cannot tell a proxy that discards its bytes from one that forwards them
 // slowly. So a server sends interim responses until it begins the final one, to each client that asks for them.
 const (
-	// heartbeatHeader asks for heartbeats in a request. In a response it shows that the server supports them.
+	// heartbeatHeader asks for heartbeats in a request. In a response it shows a caller of version 3 that the server supports them.
 	heartbeatHeader   = "Pomona-Heartbeat"
 	heartbeatResponse = "HTTP/1.1 102 Processing\r\n\r\n"
 	// firstHeartbeatDelay is below liveness.MinProbeDelay, and above the duration of most requests.

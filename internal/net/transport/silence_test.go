@@ -146,17 +146,12 @@ func TestSlowHandlerOrCallerIsNotSilence(t *testing.T) {
 	const delay = vectorSilenceTimeout + time.Second
 	type testCase struct {
 		handlerDelay, callerDelay time.Duration
-		lacksHeartbeats           bool
 	}
 	runConcurrently(t, map[string]testCase{
-		"handler": {delay, 0, false}, "handler of version 1": {delay, 0, true}, "caller": {0, delay, false},
+		"handler": {delay, 0}, "caller": {0, delay},
 	}, func(t *testing.T, testCase testCase) {
 		server, requestCount := startTestServer(t), atomic.Int64{}
 		server.mux.HandleFunc("/public/slow", func(writer http.ResponseWriter, _ *http.Request) {
-			if testCase.lacksHeartbeats {
-				writer.(*heartbeatWriter).ticker.Stop()
-				writer.Header().Del(heartbeatHeader)
-			}
 			if requestCount.Add(1) > 1 {
 				time.Sleep(testCase.handlerDelay)
 			}

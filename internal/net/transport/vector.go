@@ -53,8 +53,6 @@ type connQueue struct {
 	// generation increases when a connection has gone silent. Those that were idle then are not reused.
 	generation atomic.Uint64
 	probeDelay liveness.ProbeDelay
-	// lacksHeartbeats means that the latest response came from a server of version 1.
-	lacksHeartbeats atomic.Bool
 }
 
 func (transport *vectorTransport) getQueue(address string) *connQueue {
@@ -119,7 +117,6 @@ func (transport *vectorTransport) sendRequest(request *http.Request, mayProbe bo
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), exchange.releaseConn(false), writeErr, err)
 	}
-	conn.queue.lacksHeartbeats.Store(response.Header[heartbeatHeader] == nil)
 	exchange.isKeepAlive = writeErr == nil && !exchange.watchdog.isWriteInterrupted &&
 		!request.Close && !response.Close && response.StatusCode >= http.StatusOK
 	if response.Body == http.NoBody {

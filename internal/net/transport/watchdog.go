@@ -96,8 +96,7 @@ func (exchange *vectorExchange) checkProgress() {
 		watchdog.earlyResult = make(chan responseResult, 1)
 		go exchange.readDuringWrite()
 	}
-	isByteExpected := watchdog.phase == phaseReadingBody || !queue.lacksHeartbeats.Load()
-	if exchange.recordProgress() || watchdog.isCallerBusy.Load() || !isByteExpected {
+	if exchange.recordProgress() || watchdog.isCallerBusy.Load() {
 		return
 	}
 	watchdog.silenceDuration += watchdogInterval

@@ -9,7 +9,7 @@ import (
 )
 
 func TestDivergedReplicaFailsStatusButNotRounds(t *testing.T) {
-	report := NewReport(&pomonav1.GetStatusResponse{Ready: true, Groups: []*pomonav1.GroupStatus{{
+	report := NewReport(&pomonav1.GetStatusResponse{Ready: true, ClusterVersion: 4, Groups: []*pomonav1.GroupStatus{{
 		Kind: pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, Index: 2, LeaderNodeId: 1,
 		Replicas: []*pomonav1.ReplicaStatus{{NodeId: 3, Reachable: true, Recovering: true, Diverged: true}},
 	}}})
@@ -28,7 +28,7 @@ func TestEachAggregatorNeedsItsOwnQuorum(t *testing.T) {
 			},
 		}}
 	}
-	report := NewReport(&pomonav1.GetStatusResponse{Ready: true, Aggregators: []*pomonav1.AggregatorStatus{
+	report := NewReport(&pomonav1.GetStatusResponse{Ready: true, ClusterVersion: 4, Aggregators: []*pomonav1.AggregatorStatus{
 		newAggregator("connected", 4, ""), newAggregator("partitioned", 2, "timeout"), {Name: "previous-release"},
 	}})
 	expected := []string{"fewer than the required 3 trustees are available to partitioned (failed: a, b)"}
@@ -42,7 +42,7 @@ func TestEachAggregatorNeedsItsOwnQuorum(t *testing.T) {
 
 func TestBlockedSettlementIsAProblem(t *testing.T) {
 	group := &pomonav1.GroupStatus{Kind: pomonav1.GroupKind_GROUP_KIND_DECISION, LeaderNodeId: 1, Aggregators: []string{"first"}}
-	status := &pomonav1.GetStatusResponse{Ready: true, Groups: []*pomonav1.GroupStatus{group}}
+	status := &pomonav1.GetStatusResponse{Ready: true, ClusterVersion: 4, Groups: []*pomonav1.GroupStatus{group}}
 	before := NewReportWithoutTrustees(status)
 	group.BlockedShards = []uint32{2}
 	after := NewReportWithoutTrustees(status)

@@ -25,12 +25,9 @@ func (report *Report) addVersions(status *pomonav1.GetStatusResponse) {
 	for _, server := range status.GetServerVersions() {
 		report.ServerVersions = append(report.ServerVersions, ServerVersion{server.Principal, server.Version})
 	}
-	if status.GetClusterVersion() == 0 {
-		return // A node of version 1 answered, which refuses no version.
-	}
 	if report.ClusterVersion < clusterversion.MinCompatible {
 		report.addRoundProblem("the cluster version is %d, and rises to %d once every ledger node is upgraded and running",
-			report.ClusterVersion, clusterversion.MinCompatible)
+			report.ClusterVersion, clusterversion.Current)
 	}
 	for _, server := range report.ServerVersions {
 		// A role that this binary does not know has no minimum.

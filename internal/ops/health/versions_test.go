@@ -11,7 +11,7 @@ import (
 func TestUnfinishedUpgradeIsReported(t *testing.T) {
 	report := NewReport(&pomonav1.GetStatusResponse{
 		Ready: true, ClusterVersion: 1,
-		Nodes: []*pomonav1.NodeStatus{{Id: 1, Reachable: true, Version: 2}, {Id: 2, Reachable: true, Version: 1}, {Id: 3}},
+		Nodes: []*pomonav1.NodeStatus{{Id: 1, Reachable: true, Version: 4}, {Id: 2, Reachable: true, Version: 1}, {Id: 3}},
 		ServerVersions: []*pomonav1.ServerVersion{
 			{Principal: "aggregator/a", Version: 1}, {Principal: "relay/hospital-0/r", Version: 1},
 		},
@@ -20,13 +20,14 @@ func TestUnfinishedUpgradeIsReported(t *testing.T) {
 		t.Errorf("IsReady is %t with problems %q, expected the cluster version as a problem", report.IsReady, report.Problems)
 	}
 	expectedWarnings := []string{
-		"Server ledger/2 has version 1 and is refused: upgrade it to version 2.",
-		"Server aggregator/a has version 1 and is refused: upgrade it to version 2.",
+		"Server ledger/2 has version 1 and is refused: upgrade it to version 3.",
+		"Server aggregator/a has version 1 and is refused: upgrade it to version 3.",
+		"Server relay/hospital-0/r has version 1 and is refused: upgrade it to version 3.",
 	}
 	if !slices.Equal(report.Warnings, expectedWarnings) {
 		t.Errorf("warnings are %q, expected %q", report.Warnings, expectedWarnings)
 	}
-	expectedVersions := []ServerVersion{{"ledger/1", 2}, {"ledger/2", 1}, {"aggregator/a", 1}, {"relay/hospital-0/r", 1}}
+	expectedVersions := []ServerVersion{{"ledger/1", 4}, {"ledger/2", 1}, {"aggregator/a", 1}, {"relay/hospital-0/r", 1}}
 	if !slices.Equal(report.ServerVersions, expectedVersions) {
 		t.Errorf("versions are %v, expected %v", report.ServerVersions, expectedVersions)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/locator"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
@@ -42,5 +41,6 @@ func (site *site) fetchLocations(ctx context.Context, names []string) ([]*pomona
 		}
 	}
 	defer site.ledgerIdleTimer.Reset(ledgerIdleTimeout)
-	return locator.FetchFromLedger(ctx, site.ledger, names)
+	response, err := site.ledger.LocateStudies(ctx, &pomonav1.LocateStudiesRequest{Studies: names})
+	return response.GetLocations(), err
 }

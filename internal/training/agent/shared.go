@@ -70,7 +70,8 @@ func (shared *Shared) decodeModel(spec *studyspec.Spec, hash secagg.Hash, file [
 
 // Ledger is the part of the ledger's API that agents use.
 type Ledger interface {
-	locator.Ledger
+	LocateStudies(context.Context, *pomonav1.LocateStudiesRequest) (*pomonav1.LocateStudiesResponse, error)
+	GetStudy(context.Context, *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error)
 	account.Ledger
 	Close()
 }

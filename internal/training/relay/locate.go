@@ -20,12 +20,13 @@ func newLocator(lifetime context.Context, ledger *ledgerclient.Client) *locator.
 		_, err := ledger.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
 		return err
 	}}
-	fetchLocations := func(ctx context.Context, names []string) (locations []*pomonav1.StudyLocation, err error) {
-		err = breaker.sendCall(ctx, func() (err error) {
-			locations, err = locator.FetchFromLedger(ctx, ledger, names)
+	fetchLocations := func(ctx context.Context, names []string) ([]*pomonav1.StudyLocation, error) {
+		var response *pomonav1.LocateStudiesResponse
+		err := breaker.sendCall(ctx, func() (err error) {
+			response, err = ledger.LocateStudies(ctx, &pomonav1.LocateStudiesRequest{Studies: names})
 			return err
 		})
-		return locations, err
+		return response.GetLocations(), err
 	}
 	return &locator.Locator{Fetch: fetchLocations, MinInterval: locateInterval, Timeout: locateTimeout}
 }

@@ -114,12 +114,12 @@ func TestOnlyMaintenanceIsProposedAtFirstVersion(t *testing.T) {
 		expectedVersion    uint32
 	}{
 		{&statev1.DecisionCommand{}, &statev1.AdvanceClock{NowMs: 1}, 1},
-		{&statev1.DecisionCommand{}, &statev1.Abort{}, 2},
+		{&statev1.DecisionCommand{}, &statev1.Abort{}, 3},
 		{&statev1.ShardCommand{}, &statev1.Settle{FloorSequence: 1}, 1},
-		{&statev1.ShardCommand{}, &statev1.Reserve{}, 2},
+		{&statev1.ShardCommand{}, &statev1.Reserve{}, 3},
 		{&statev1.CatalogCommand{}, &statev1.UpdateNodes{RemovedNodeIds: []uint64{1}}, 1},
 		{&statev1.CatalogCommand{}, &statev1.Placement{ClusterVersion: 2}, 2},
-		{&statev1.CatalogCommand{}, &statev1.CreatePolicy{}, 2},
+		{&statev1.CatalogCommand{}, &statev1.CreatePolicy{}, 3},
 	} {
 		encoded := statestoretest.MarshalOperation(testCase.command, testCase.operation)
 		if version := testutil.Must(GetRequiredVersion(testCase.command, encoded)); version != testCase.expectedVersion {

@@ -2,7 +2,6 @@ package generator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"runtime"
@@ -17,7 +16,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
@@ -220,11 +218,6 @@ func (generator *Generator) enrollBatch(
 		enrollment.PriorSpendUnits[offset] = generator.patients.GetPriorSpendUnits(patientIndex, class)
 	}
 	result, err := generator.operator.EnrollTokens(ctx, enrollment)
-	if errors.Is(err, ledgerclient.ErrClusterVersion) {
-		// Version 1 has kept each patient's first prior spend, which all of its hospitals state alike.
-		enrollment.PriorSpendUnits = nil
-		result, err = generator.operator.EnrollTokens(ctx, enrollment)
-	}
 	if err != nil {
 		return err
 	}

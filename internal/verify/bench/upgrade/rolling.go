@@ -2,14 +2,14 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"regexp"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 )
-
-// These steps start from version 2 or later, which works together with this binary.
 
 // rollProcesses replaces one process at a time, and requires rounds after each.
 func (run *stepRun) rollProcesses(binaryPath string, processes ...*localcluster.Process) {
@@ -43,7 +43,14 @@ func (run *stepRun) rollLedgerBack() {
 // rollLedgerBackAfterRise follows rollLedger. The old binary must refuse a node's directory, and leave it usable.
 func (run *stepRun) rollLedgerBackAfterRise() {
 	node := run.LedgerNodes[0]
-	run.expectDiskRefusal(node, compileWithVersion(`is at cluster version %d, and this binary has version`))
+	refusal := regexp.MustCompile(fmt.Sprintf(`is at cluster version %d, and this binary has version`, clusterversion.Current))
+	run.expectLog(node, refusal, func() { run.installBinary(run.oldBinary, node) })
+	run.waitUntil(node.Name+" has exited", func(context.Context) error {
+		if node.CheckFailure() == nil {
+			return errors.New("it is running")
+		}
+		return nil
+	})
 	node.SetBinaryPath(run.newBinary)
 	run.runAction(node.Start)
 	run.waitForRounds()

@@ -1,4 +1,4 @@
-// Package upgrade moves a running cluster between two releases, in the right order and in wrong ones. Each
+// Package upgrade moves a running cluster from the previous release to this one, and tries to move it back. Each
 // step must work, or be refused with a message that names both versions. The run's history shows whether
 // anything was lost.
 package upgrade
@@ -116,10 +116,6 @@ func (run *stepRun) installBinary(binaryPath string, processes ...*localcluster.
 		process.SetBinaryPath(binaryPath)
 		run.runAction(process.Start)
 	}
-}
-
-func (run *stepRun) isUpgraded(processes []*localcluster.Process) bool {
-	return processes[0].GetBinaryPath() == run.newBinary
 }
 
 // expectLog calls action, and waits until what process logs from then on matches pattern.

@@ -86,7 +86,7 @@ func (run *run) importPriorSpend(ctx context.Context) error {
 	return sender.err
 }
 
-// computePrior applies the rules of docs/hospital/token-files.md to the patient's statements that satisfy include.
+// computePrior applies the rules of docs/privacy-officer/prior-spend.md to the patient's statements that satisfy include.
 func (analysis *analysis) computePrior(patient uint32, include func(PriorStatement) bool) uint64 {
 	var hospitalUnits [hospitalCount]uint64
 	var totalUnits uint64

@@ -85,8 +85,11 @@ func listGoldenQueries(t *testing.T) (queries []goldenQuery) {
 }
 
 // queryDirectory answers the golden queries from a sole node's data directory. No
-// clock runs, so no hold expires. A checkpointEntryCount of 1 also checkpoints every group.
-func queryDirectory(t *testing.T, directory string, checkpointEntryCount uint64) (_ []goldenQuery, keySpaces []byte) {
+// clock runs, so no hold expires. A checkpointEntryCount of 1 also checkpoints every group. Each of visitStores receives
+// every group's flushed key space.
+func queryDirectory(
+	t *testing.T, directory string, checkpointEntryCount uint64, visitStores ...func(sharding.GroupID, statestore.Reader),
+) (_ []goldenQuery, keySpaces []byte) {
 	var storesByGroup sync.Map
 	host := testutil.Must(replication.Open(replication.Config{
 		StorageConfig: replication.StorageConfig{
@@ -128,6 +131,9 @@ func queryDirectory(t *testing.T, directory string, checkpointEntryCount uint64)
 		// The group is idle, so nothing runs concurrently with the flush.
 		testutil.RequireNoError(t, host.ReadLocal(groupID, func(machine statestore.StateMachine) {
 			keySpaces = appendKeySpace(keySpaces, groupID, machine, store.(statestore.Store))
+			for _, visitStore := range visitStores {
+				visitStore(sharding.GroupID(groupID), store.(statestore.Store))
+			}
 		}))
 	}
 	return queries, keySpaces

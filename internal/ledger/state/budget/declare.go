@@ -72,8 +72,13 @@ func (shard *Shard) declareEntry(index patient.Index, source *spendSource, named
 	if stored := findEntry(set, added); !slices.Contains(stored.GetReplacedUnits(), units) {
 		// After a merge, hospitals list the kept token in place of the duplicate, often with the duplicate's value.
 		added.MayRepeat = record.Merge != nil && added.Origin == originHospital
-		addImportedEntry(set, source.hospital, namedIndex, added)
-		shard.writePriorSpend(index, record)
+		entryCount, isStored := len(set.Entries), slices.ContainsFunc(stored.GetValues(), func(value *statev1.SpendValue) bool {
+			return value.Units == units && value.Order == source.order && value.Shared == source.isShared
+		})
+		// Hospitals repeat whole files, so a repeated value writes nothing.
+		if addImportedEntry(set, source.hospital, namedIndex, added); !isStored || len(set.Entries) != entryCount {
+			shard.writePriorSpend(index, record)
+		}
 	}
 	if keptDigest := record.Merge.GetKeptDigest(); len(keptDigest) > 0 {
 		return declarationEffect{keptDigest: keptDigest}

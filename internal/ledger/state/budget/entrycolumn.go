@@ -57,10 +57,7 @@ func (column *entryColumn) setNumber(slot uint32, number uint16) {
 // internTemplate returns the number of the template of entry, which must have one value and no replaced_units. It stores
 // a new template, and returns zero if no number is free.
 func (column *entryColumn) internTemplate(store statestore.Store, entry *statev1.SpendEntry) uint16 {
-	template := &statev1.SpendEntry{
-		Origin: entry.Origin, Hospital: entry.Hospital, SpendId: entry.SpendId, SourceHospitals: entry.SourceHospitals, MayRepeat: entry.MayRepeat,
-		Values: []*statev1.SpendValue{{Order: entry.Values[0].Order, Shared: entry.Values[0].Shared}},
-	}
+	template := copyWithUnits(entry, 0)
 	encoded := statestore.Marshal(template)
 	if number, found := column.numbers[string(encoded)]; found || len(column.templates) == math.MaxUint16 {
 		return number
@@ -68,6 +65,14 @@ func (column *entryColumn) internTemplate(store statestore.Store, entry *statev1
 	number := column.appendTemplate(template, encoded)
 	store.Set(statestore.AppendIntegerKey([]byte{templatePrefix}, uint64(number)), encoded)
 	return number
+}
+
+// copyWithUnits returns the fields of entry that a template has, with units as its only value.
+func copyWithUnits(entry *statev1.SpendEntry, units uint64) *statev1.SpendEntry {
+	return &statev1.SpendEntry{
+		Origin: entry.Origin, Hospital: entry.Hospital, SpendId: entry.SpendId, SourceHospitals: entry.SourceHospitals, MayRepeat: entry.MayRepeat,
+		Values: []*statev1.SpendValue{{Units: units, Order: entry.Values[0].Order, Shared: entry.Values[0].Shared}},
+	}
 }
 
 func (column *entryColumn) appendTemplate(template *statev1.SpendEntry, encoded []byte) (number uint16) {
@@ -129,8 +134,8 @@ func (shard *Shard) readColumnEntries(index patient.Index) *statev1.SpendEntrySe
 	slot := patient.GetSlot(index)
 	set := &statev1.SpendEntrySet{Order: shard.getOrder(slot), TokenCount: 1}
 	if number := shard.entryColumn.getNumber(slot); number > 0 {
-		entry := proto.CloneOf(shard.entryColumn.templates[number-1])
-		if entry.Values[0].Units = shard.priorSpendUnits[slot]; entry.Origin != originSpendID {
+		entry := copyWithUnits(shard.entryColumn.templates[number-1], shard.priorSpendUnits[slot])
+		if entry.Origin != originSpendID {
 			entry.PatientIndex = index
 		}
 		set.Entries = []*statev1.SpendEntry{entry}

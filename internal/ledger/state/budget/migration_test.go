@@ -67,6 +67,20 @@ func TestRaiseReplacesFirstVersionValueOfAPatientAtTwoHospitals(t *testing.T) {
 	}
 }
 
+// The value of version 1 may be the operator's, so the ledger cannot take the hospital's higher one for its replacement.
+func TestRaiseOfAFirstVersionValueCountsOnceAfterItsRepetitionOrCorrection(t *testing.T) {
+	raise, repetition := testValue{"north", 50, 8, false}, testValue{"north", 45, 8, false}
+	repeated, corrected := newUpgradedShard(t, 45, []string{"north"}), newUpgradedShard(t, 45, []string{"north"})
+	repeated.migrate()
+	repeated.expectSpend(45, false, repetition)
+	repeated.expectSpend(50, false, raise)
+
+	corrected.migrate()
+	corrected.expectSpend(95, true, raise)
+	corrected.mustApply(makeCorrection("version-1:INDEX", 0, 1))
+	corrected.expectSpend(50, false, raise, repetition)
+}
+
 func TestHospitalsValueIsAddedToOperatorsFirstVersionValue(t *testing.T) {
 	value := testValue{"north", 35, 8, false}
 	for _, thirdVersionValues := range [][]testValue{nil, {value}} {

@@ -126,3 +126,9 @@ func (archive Archive) ReadSegment(ctx context.Context, name SegmentName) (Segme
 	}
 	return segment, nil
 }
+
+// HasSegments reports whether any node has written a segment of the epoch.
+func (archive Archive) HasSegments(ctx context.Context) (bool, error) {
+	names, err := archive.listNames(ctx, archive.getSegments())
+	return len(names) > 0, err
+}

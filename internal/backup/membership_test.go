@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -199,7 +200,7 @@ func TestRepeatedPrepareProbesTheOriginalNodes(t *testing.T) {
 
 // changeAddress replaces the address of node in each of configPaths, and returns the new one.
 func (cluster *fixture) changeAddress(node *localcluster.Process, configPaths ...string) string {
-	address, releaseAddress, err := localcluster.ReserveAddress()
+	address, releaseAddress, err := loopback.ReserveAddress()
 	testutil.RequireNoError(cluster.t, err)
 	cluster.t.Cleanup(releaseAddress)
 	for _, path := range configPaths {

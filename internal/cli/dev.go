@@ -30,7 +30,8 @@ func (app *application) newDevUpCommand() *cobra.Command {
 
 A new directory gets new keys. An existing one is reopened with its keys, data and size.
 The directory holds a configuration for the operator (admin.toml), a researcher, an auditor,
-each hospital (hospital-N.toml) and each hospital's agent (agent-N.toml).`,
+each hospital (hospital-N.toml) and each hospital's agent (agent-N.toml). The ledger archives to
+DIRECTORY/archive, with the key in DIRECTORY/backup.key.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)

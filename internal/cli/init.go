@@ -26,6 +26,8 @@ func (app *application) newDeploymentInitCommand() *cobra.Command {
 DIRECTORY/machines/HOST holds what to copy to each machine, and the rest of DIRECTORY the operator's users'
 configurations. The smallest description with five replicas is:
 
+  archive_locations = ["/mnt/pomona-archive", "s3://pomona-archive/production"]
+
   [[machines]]
   hosts = ["node{1..5}.example"]
   roles = ["ledger", "aggregator"]
@@ -67,6 +69,10 @@ suits only tests, so it needs --insecure-test-keys unless every host is a loopba
 			}
 			if allowsTestKeys {
 				slog.Warn("the directory has every party's private keys, which unmask any client; use it only for tests", "dir", directory)
+			}
+			if locations := inventory.ArchiveLocations; len(locations) == 1 && (allowsTestKeys || len(description.ArchiveLocations) == 1) {
+				slog.Warn("every round will depend on one archive location, which all ledger nodes must share; list two in archive_locations",
+					"location", locations[0])
 			}
 			if zone, found := inventory.FindZoneWithQuorum(); found {
 				slog.Warn("losing one zone can stop the ledger; spread the ledger nodes over at least three zones", "zone", zone)
@@ -125,5 +131,6 @@ func printInventory(writer io.Writer, directory string, inventory *provision.Inv
 	if slices.ContainsFunc(inventory.Servers, func(server provision.Server) bool { return server.IsStandby }) {
 		fmt.Fprintln(writer, "For a node that replaces another, run 'pomona node replace' instead of 'pomona node add'.")
 	}
+	fmt.Fprintf(writer, "Keep a copy of %s outside the cluster: a restore needs it.\n", filepath.Join(directory, provision.ArchiveKeyFileName))
 	fmt.Fprintf(writer, "The operator's configuration is %s.\n", provision.GetConfigPath(directory, provision.AdminPrincipal.Name))
 }

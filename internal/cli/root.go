@@ -96,7 +96,7 @@ func (app *application) newRootCommand() *cobra.Command {
 		app.newKeyCommand(),
 		app.newManifestCommand(),
 		app.newModelCommand(),
-		app.newNodeCommand(),
+		app.newNodeCommand(), app.newArchiveCommand(),
 		app.newPatientsCommand(),
 		app.newPolicyCommand(),
 		app.newPrivacyCommand(),

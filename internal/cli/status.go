@@ -30,12 +30,12 @@ func (app *application) newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Print whether rounds can run, and the health of every server and Raft group",
-		Long: `Print every ledger node, aggregator and trustee, and every Raft group's leader, replicas and lag
-in log entries.
+		Long: `Print every ledger node, aggregator, trustee and archive location, and every Raft group's leader,
+replicas and lag in log entries.
 
 The exit code is 1 unless rounds can run: every group has a leader, every decision group has an
-aggregator, and every aggregator answers and reaches a quorum of trustees. It is also 1 if a replica
-has diverged, or a shard has settled no decision for 30 s.
+aggregator, every aggregator answers and reaches a quorum of trustees, and every ledger node can
+write an archive location. It is also 1 if a replica has diverged, or a shard has settled no decision for 30 s.
 
 With --wait, every replica must also have recovered and every trustee must be available, so that
 one more server may stop: use it between the steps of a rolling restart. Add --skip-trustees before
@@ -151,6 +151,7 @@ func printVersions(writer io.Writer, report *health.Report) {
 func printReport(writer io.Writer, report *health.Report) {
 	printNodes(writer, report.Nodes)
 	printRoundServers(writer, report)
+	printArchive(writer, report.Archive)
 	printVersions(writer, report)
 	fmt.Fprintln(writer, "\nGROUP\tLEADER\tREPLICAS (NODE:LAG)\tRESERVATIONS\tDETAIL")
 	for _, group := range report.Groups {

@@ -10,6 +10,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -33,6 +34,9 @@ func Init(configuration *config.Config) error {
 // ImportReplicas is like [Init], but each replica starts with the key space that importGroup, if it is not nil, passes
 // to writePairs. configuration must be that of a ledger node.
 func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) (err error) {
+	if _, err := archiver.LoadKey(configuration); err != nil {
+		return err
+	}
 	nodeID := configuration.Ledger.NodeID
 	if node, _ := configuration.Ledger.FindNode(nodeID); node.IsStandby {
 		return fmt.Errorf(

@@ -11,6 +11,7 @@
 //	coordinator    runs the operations that span groups
 //	sharding       numbers the groups, and maps a request to its group
 //	router         reaches the leader of any group, and knows which groups are down
+//	archiver       archives the groups that the node leads, and withholds results until then
 //	state          holds the state machines, which apply the commands
 //
 // The others work in the background:
@@ -42,6 +43,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
+	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
@@ -69,6 +71,9 @@ import (
 
 // handoverTimeout bounds each wait for other nodes to take over the leaderships.
 const handoverTimeout = time.Second
+
+// archiveFlushTimeout bounds the wait for the archive at a clean stop.
+const archiveFlushTimeout = 500 * time.Millisecond
 
 // announcementTimeout bounds the wait for the witnesses of a clean stop.
 const announcementTimeout = time.Second
@@ -102,6 +107,10 @@ func runNode(
 	ctx context.Context, configuration *config.Config, logger *slog.Logger, controller *admission.Controller, readClock func() time.Time,
 ) (err error) {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
+		return err
+	}
+	archiveKey, err := archiver.LoadKey(configuration)
+	if err != nil {
 		return err
 	}
 	if err := config.RestrictDirectory(configuration.Server.DataDirectory); err != nil {
@@ -154,8 +163,10 @@ func runNode(
 	callers := callerversion.NewGate(placements.GetClusterVersion, logger)
 	monitoring.Register(ctx, controller)
 	running.Go(func() { controller.FollowBacklog(backgroundCtx, host) })
+	archives := archiver.New(configuration, archiveKey, host, placements, logger)
 	groups := router.New(backgroundCtx, router.Options{
 		Host:       host,
+		Archiver:   archives,
 		Dialer:     dialer,
 		NodeID:     configuration.Ledger.NodeID,
 		Layout:     getLayout(configuration.Ledger),
@@ -166,7 +177,9 @@ func runNode(
 		Logger:     logger,
 	})
 	policies = policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
+	archives.Catalog, archives.GetPolicies = groups, policies.GetPolicies
 	members := &membership.Manager{
+		Archiver:   archives,
 		NodeID:     configuration.Ledger.NodeID,
 		Host:       host,
 		Router:     groups,
@@ -220,6 +233,7 @@ func runNode(
 	serveCtx, stopServing := context.WithCancel(backgroundCtx)
 	defer stopServing()
 	defer context.AfterFunc(ctx, func() {
+		archives.Flush(archiveFlushTimeout)
 		host.ResignLeaderships(handoverTimeout)
 		stopServing()
 	})()
@@ -231,6 +245,10 @@ func runNode(
 		announceStop(host, placements)
 		return err
 	case err := <-guard.GetFatalErrors():
+		server.Close()
+		<-serveResult
+		return err
+	case err := <-archives.GetFatalErrors():
 		server.Close()
 		<-serveResult
 		return err
@@ -305,6 +323,7 @@ func openHost(
 				return openStateMachine(sharding.GroupID(groupID), store)
 			}
 		},
+		GetBarrierFunc: archiver.GetBarrierFunc,
 		ResolveAddress: func(nodeID uint64) (string, bool) {
 			node, found := placements.FindNode(nodeID)
 			return node.GetAddress(), found

@@ -34,6 +34,7 @@ func initializeSeparateLedgers(t *testing.T) *ledgertest.Cluster {
 		resetManifest(t, cluster, configuration.Ledger.NodeID)
 		testutil.RequireNoError(t, ledger.Init(configuration))
 	}
+	cluster.Configs[1].Ledger.Archive.Locations = []string{"second-archive"}
 	return cluster
 }
 
@@ -124,6 +125,8 @@ func TestInitOnEmptiedDisksServesNobodyUntilTheTrusteesReplaceTheLedger(t *testi
 	cluster.StopNodes(1, 2, 3)
 	deleteNodeFiles(t, cluster.Configs...)
 	for _, configuration := range cluster.Configs {
+		// The first location belongs to the lost ledger.
+		configuration.Ledger.Archive.Locations = []string{"second-archive"}
 		testutil.RequireNoError(t, ledger.Init(configuration))
 	}
 	cluster.StartNodes(1, 2, 3)

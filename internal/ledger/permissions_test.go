@@ -29,6 +29,7 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"GetLayout":             "operator auditor researcher aggregator ledger hospital client relay trustee",
 	"GetReadiness":          "operator auditor researcher hospital client",
 	"GetStatus":             "operator auditor",
+	"UpdateArchive":         "operator",
 	"UpdateNodes":           "operator",
 	"ExcuseNode":            "operator",
 	"GetManifest":           "operator auditor researcher aggregator ledger hospital client relay trustee",

@@ -45,6 +45,7 @@ func newInitialPlacement(settings *config.Ledger) *statev1.Placement {
 	result := &statev1.Placement{
 		Version:        1,
 		ClusterVersion: clusterversion.Current,
+		Archive:        &pomonav1.ArchiveSettings{IsRequired: true},
 		Nodes:          convertNodes(settings.ListInitialNodes()),
 	}
 	voters := slices.Concat([][]uint64{initial.Catalog}, initial.Shards, initial.DecisionGroups)

@@ -107,7 +107,7 @@ func serveAsFirstVersion(t *testing.T, cluster *ledgertest.Cluster, nodeID uint6
 func setCachedClusterVersion(t *testing.T, cluster *ledgertest.Cluster, version uint32) {
 	for _, configuration := range cluster.Configs {
 		record := readPlacementRecord(t, configuration)
-		record.Placement.ClusterVersion, record.Placement.RequiresNaming = version, false
+		record.Placement.ClusterVersion, record.Placement.RequiresNaming, record.Placement.Archive = version, false, nil
 		testutil.RequireNoError(t, cachefile.Write(getPlacementPath(configuration), record))
 		testutil.RequireNoError(t, os.Remove(filepath.Join(configuration.Server.DataDirectory, "init.record")))
 	}

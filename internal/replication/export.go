@@ -20,6 +20,13 @@ type Pair = wire.Pair
 // index, which includes every command committed before the call. Only the leader exports. visit may block, and delays
 // neither commands nor a stop of the replica.
 func (host *Host) ExportKeySpace(ctx context.Context, groupID uint32, visit func([]Pair) error) error {
+	return host.RunExport(ctx, groupID, func(_ uint64, scan func(visit func([]Pair) error) error) error { return scan(visit) })
+}
+
+// RunExport is like [Host.ExportKeySpace], but first passes to use the applied index, with the function that reads the pages.
+func (host *Host) RunExport(
+	ctx context.Context, groupID uint32, use func(index uint64, scan func(visit func([]Pair) error) error) error,
+) error {
 	runner, err := host.getRunner(groupID)
 	if err != nil {
 		return err
@@ -38,6 +45,10 @@ func (host *Host) ExportKeySpace(ctx context.Context, groupID uint32, visit func
 	}
 	// A replica that has stopped closes its exports itself.
 	defer func() { _ = runner.runReader(func() { runner.core.CloseExport(export) }) }()
+	return use(export.Index, func(visit func([]Pair) error) error { return runner.scanExport(ctx, export, visit) })
+}
+
+func (runner *runner) scanExport(ctx context.Context, export *replica.Export, visit func([]Pair) error) error {
 	for start := []byte{}; ctx.Err() == nil; {
 		var page []Pair
 		if err := runner.runReader(func() { page = readPage(export, start) }); err != nil || len(page) == 0 {

@@ -36,8 +36,23 @@ func (host *Host) SendDatagram(nodeID uint64, payload []byte) {
 // that is still queued at deadline, unless that is zero. If the replica stops, done may never be called.
 // StartProposal never waits: if the mailbox of the loop is full, the result is an [ErrOverloaded].
 func (host *Host) StartProposal(groupID uint32, command []byte, deadline time.Time, done func([]byte, error)) {
+	host.StartFilteredProposal(groupID, command, deadline, nil, done)
+}
+
+// ResultFilter receives the outcome of an applied command on the replica's thread. It must not block, and must call done
+// once, then or later.
+type ResultFilter func(groupID uint32, command []byte, outcome Outcome, done func([]byte, error))
+
+// StartFilteredProposal is like [Host.StartProposal], but a result passes through filter, unless that is nil.
+func (host *Host) StartFilteredProposal(groupID uint32, command []byte, deadline time.Time, filter ResultFilter, done func([]byte, error)) {
 	host.startRequest(groupID, deadline, done, func(runner *runner) {
-		runner.core.Propose(command, func(outcome Outcome) { done(outcome.Result, outcome.Err) })
+		runner.core.Propose(command, func(outcome Outcome) {
+			if filter != nil && outcome.Err == nil {
+				filter(groupID, command, outcome, done)
+			} else {
+				done(outcome.Result, outcome.Err)
+			}
+		})
 	})
 }
 

@@ -80,12 +80,14 @@ type StorageConfig struct {
 	FileSystem vfs.FS
 }
 
-// Config configures a [Host]. Only AddHeaders, MeasureUtilization, Limits and Logger are optional.
+// Config configures a [Host]. Only GetBarrierFunc, AddHeaders, MeasureUtilization, Limits and Logger are optional.
 type Config struct {
 	StorageConfig
 	// GetOpenFunc returns the constructor of a group's state machine. The host
 	// calls that again after it installs a snapshot.
 	GetOpenFunc func(groupID uint32) statestore.OpenFunc
+	// GetBarrierFunc returns a group's [replica.Config.IsBarrier].
+	GetBarrierFunc func(groupID uint32) func(command []byte) bool
 	// ResolveAddress returns a node's host:port.
 	ResolveAddress func(nodeID uint64) (address string, found bool)
 	// Dial returns a connection on which the peer is authenticated as nodeID

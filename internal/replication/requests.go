@@ -57,17 +57,20 @@ func changeCore[Value any](
 // when ctx ends first, the command may still be applied; after any other error
 // ([NotLeaderError], [ErrOverloaded], [ErrNoReplica]) it never is.
 func (host *Host) Propose(ctx context.Context, groupID uint32, command []byte) ([]byte, error) {
+	outcome, err := host.ProposeEntry(ctx, groupID, command)
+	return outcome.Result, err
+}
+
+// ProposeEntry is like [Host.Propose], but also returns the position of the command's entry.
+func (host *Host) ProposeEntry(ctx context.Context, groupID uint32, command []byte) (Outcome, error) {
 	if len(command) > MaxCommandBytes {
-		return nil, fmt.Errorf("command for group %d has %d bytes, expected at most %d",
+		return Outcome{}, fmt.Errorf("command for group %d has %d bytes, expected at most %d",
 			groupID, len(command), MaxCommandBytes)
 	}
 	outcome, err := changeCore(ctx, host, groupID, func(core *replica.Replica, done func(Outcome)) {
 		core.Propose(command, done)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return outcome.Result, outcome.Err
+	return outcome, cmp.Or(err, outcome.Err)
 }
 
 // ProposeUrgently is like [Host.Propose], but never returns [ErrOverloaded]. It is for small commands that must

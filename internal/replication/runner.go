@@ -47,12 +47,17 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 		// A task that replica.New submits must not finish before the loop has the runner.
 		runner.queues[index] = taskQueue{runner: runner, isScheduled: true}
 	}
+	var isBarrier func([]byte) bool
+	if host.config.GetBarrierFunc != nil {
+		isBarrier = host.config.GetBarrierFunc(groupID)
+	}
 	runner.core = replica.New(replica.Config{
 		GroupID:     groupID,
 		NodeID:      host.config.NodeID,
 		Storage:     host.directory.engine,
 		Environment: runner,
 		Open:        host.config.GetOpenFunc(groupID),
+		IsBarrier:   isBarrier,
 		Limits:      host.config.Limits,
 		Logger:      host.config.Logger,
 

@@ -30,8 +30,8 @@ type ArchiveSettings struct {
 	// The share of an allowance, in billionths, that a shard may hold for direct
 	// transactions before their holds are archived.
 	MaxUnarchivedBillionths uint64 `protobuf:"varint,3,opt,name=max_unarchived_billionths,json=maxUnarchivedBillionths,proto3" json:"max_unarchived_billionths,omitempty"`
-	// Calls wait for the archive. False only in an upgraded ledger, until every
-	// group has its first snapshot.
+	// Calls wait for the archive from the ledger's start. In an upgraded ledger,
+	// a group's calls wait only once it has its first snapshot.
 	IsRequired bool `protobuf:"varint,4,opt,name=is_required,json=isRequired,proto3" json:"is_required,omitempty"`
 	// The version that last removed a location. Each group then takes a snapshot.
 	RemovalVersion uint64 `protobuf:"varint,5,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"`
@@ -106,7 +106,8 @@ func (x *ArchiveSettings) GetRemovalVersion() uint64 {
 
 type ArchiveLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An absolute path that every ledger node shares, or s3://BUCKET/PREFIX.
+	// A directory that every ledger node shares, or s3://BUCKET/PREFIX. A relative
+	// path starts at the directory of each node's configuration.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Random. The location has a marker with this value.
 	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`

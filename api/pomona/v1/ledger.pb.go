@@ -24,14 +24,15 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xb9!\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x8d\"\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
 	"\fGetReadiness\x12\x1e.pomona.v1.GetReadinessRequest\x1a\x1f.pomona.v1.GetReadinessResponse\x12L\n" +
 	"\vUpdateNodes\x12\x1d.pomona.v1.UpdateNodesRequest\x1a\x1e.pomona.v1.UpdateNodesResponse\x12I\n" +
 	"\n" +
-	"ExcuseNode\x12\x1c.pomona.v1.ExcuseNodeRequest\x1a\x1d.pomona.v1.ExcuseNodeResponse\x12L\n" +
+	"ExcuseNode\x12\x1c.pomona.v1.ExcuseNodeRequest\x1a\x1d.pomona.v1.ExcuseNodeResponse\x12R\n" +
+	"\rUpdateArchive\x12\x1f.pomona.v1.UpdateArchiveRequest\x1a .pomona.v1.UpdateArchiveResponse\x12L\n" +
 	"\vGetManifest\x12\x1d.pomona.v1.GetManifestRequest\x1a\x1e.pomona.v1.GetManifestResponse\x12X\n" +
 	"\x0fPublishManifest\x12!.pomona.v1.PublishManifestRequest\x1a\".pomona.v1.PublishManifestResponse\x12O\n" +
 	"\fCreatePolicy\x12\x1e.pomona.v1.CreatePolicyRequest\x1a\x1f.pomona.v1.CreatePolicyResponse\x12O\n" +
@@ -89,103 +90,105 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*GetReadinessRequest)(nil),           // 2: pomona.v1.GetReadinessRequest
 	(*UpdateNodesRequest)(nil),            // 3: pomona.v1.UpdateNodesRequest
 	(*ExcuseNodeRequest)(nil),             // 4: pomona.v1.ExcuseNodeRequest
-	(*GetManifestRequest)(nil),            // 5: pomona.v1.GetManifestRequest
-	(*PublishManifestRequest)(nil),        // 6: pomona.v1.PublishManifestRequest
-	(*CreatePolicyRequest)(nil),           // 7: pomona.v1.CreatePolicyRequest
-	(*UpdatePolicyRequest)(nil),           // 8: pomona.v1.UpdatePolicyRequest
-	(*ListPoliciesRequest)(nil),           // 9: pomona.v1.ListPoliciesRequest
-	(*EnrollPatientsRequest)(nil),         // 10: pomona.v1.EnrollPatientsRequest
-	(*ResolvePatientsRequest)(nil),        // 11: pomona.v1.ResolvePatientsRequest
-	(*WithdrawConsentRequest)(nil),        // 12: pomona.v1.WithdrawConsentRequest
-	(*WithdrawPatientsRequest)(nil),       // 13: pomona.v1.WithdrawPatientsRequest
-	(*MergePatientsRequest)(nil),          // 14: pomona.v1.MergePatientsRequest
-	(*GetPriorSpendRequest)(nil),          // 15: pomona.v1.GetPriorSpendRequest
-	(*CorrectPriorSpendRequest)(nil),      // 16: pomona.v1.CorrectPriorSpendRequest
-	(*ListPriorSpendReviewsRequest)(nil),  // 17: pomona.v1.ListPriorSpendReviewsRequest
-	(*GetBudgetRequest)(nil),              // 18: pomona.v1.GetBudgetRequest
-	(*ListBudgetsRequest)(nil),            // 19: pomona.v1.ListBudgetsRequest
-	(*ListHospitalBudgetsRequest)(nil),    // 20: pomona.v1.ListHospitalBudgetsRequest
-	(*GetPatientPoliciesRequest)(nil),     // 21: pomona.v1.GetPatientPoliciesRequest
-	(*GetUploadChargeRequest)(nil),        // 22: pomona.v1.GetUploadChargeRequest
-	(*GetAllowanceHistogramRequest)(nil),  // 23: pomona.v1.GetAllowanceHistogramRequest
-	(*GetEnrollmentRequest)(nil),          // 24: pomona.v1.GetEnrollmentRequest
-	(*ReserveBudgetRequest)(nil),          // 25: pomona.v1.ReserveBudgetRequest
-	(*CommitBudgetRequest)(nil),           // 26: pomona.v1.CommitBudgetRequest
-	(*BatchTransactionsRequest)(nil),      // 27: pomona.v1.BatchTransactionsRequest
-	(*ReleaseBudgetRequest)(nil),          // 28: pomona.v1.ReleaseBudgetRequest
-	(*GetTransactionRequest)(nil),         // 29: pomona.v1.GetTransactionRequest
-	(*CreateStudyRequest)(nil),            // 30: pomona.v1.CreateStudyRequest
-	(*GetStudyRequest)(nil),               // 31: pomona.v1.GetStudyRequest
-	(*LocateStudiesRequest)(nil),          // 32: pomona.v1.LocateStudiesRequest
-	(*ListStudiesRequest)(nil),            // 33: pomona.v1.ListStudiesRequest
-	(*SetStudyStateRequest)(nil),          // 34: pomona.v1.SetStudyStateRequest
-	(*ListAttemptsRequest)(nil),           // 35: pomona.v1.ListAttemptsRequest
-	(*GetModelRequest)(nil),               // 36: pomona.v1.GetModelRequest
-	(*BatchReadsRequest)(nil),             // 37: pomona.v1.BatchReadsRequest
-	(*ListModelsRequest)(nil),             // 38: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 39: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 40: pomona.v1.ListAuditRecordsRequest
-	(*ListAccessRecordsRequest)(nil),      // 41: pomona.v1.ListAccessRecordsRequest
-	(*GetReceiptRequest)(nil),             // 42: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 43: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 44: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 45: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 46: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 47: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 48: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 49: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 50: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 51: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 52: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 53: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 54: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 55: pomona.v1.ExcuseNodeResponse
-	(*GetManifestResponse)(nil),           // 56: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 57: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 58: pomona.v1.CreatePolicyResponse
-	(*UpdatePolicyResponse)(nil),          // 59: pomona.v1.UpdatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 60: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 61: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 62: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 63: pomona.v1.WithdrawConsentResponse
-	(*WithdrawPatientsResponse)(nil),      // 64: pomona.v1.WithdrawPatientsResponse
-	(*MergePatientsResponse)(nil),         // 65: pomona.v1.MergePatientsResponse
-	(*GetPriorSpendResponse)(nil),         // 66: pomona.v1.GetPriorSpendResponse
-	(*CorrectPriorSpendResponse)(nil),     // 67: pomona.v1.CorrectPriorSpendResponse
-	(*ListPriorSpendReviewsResponse)(nil), // 68: pomona.v1.ListPriorSpendReviewsResponse
-	(*GetBudgetResponse)(nil),             // 69: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 70: pomona.v1.ListBudgetsResponse
-	(*ListHospitalBudgetsResponse)(nil),   // 71: pomona.v1.ListHospitalBudgetsResponse
-	(*GetPatientPoliciesResponse)(nil),    // 72: pomona.v1.GetPatientPoliciesResponse
-	(*GetUploadChargeResponse)(nil),       // 73: pomona.v1.GetUploadChargeResponse
-	(*GetAllowanceHistogramResponse)(nil), // 74: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 75: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 76: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 77: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 78: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 79: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 80: pomona.v1.GetTransactionResponse
-	(*CreateStudyResponse)(nil),           // 81: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 82: pomona.v1.GetStudyResponse
-	(*LocateStudiesResponse)(nil),         // 83: pomona.v1.LocateStudiesResponse
-	(*ListStudiesResponse)(nil),           // 84: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 85: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 86: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 87: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 88: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 89: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 90: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 91: pomona.v1.ListAuditRecordsResponse
-	(*ListAccessRecordsResponse)(nil),     // 92: pomona.v1.ListAccessRecordsResponse
-	(*GetReceiptResponse)(nil),            // 93: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 94: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 95: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 96: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 97: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 98: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 99: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 100: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 101: pomona.v1.FailRoundResponse
+	(*UpdateArchiveRequest)(nil),          // 5: pomona.v1.UpdateArchiveRequest
+	(*GetManifestRequest)(nil),            // 6: pomona.v1.GetManifestRequest
+	(*PublishManifestRequest)(nil),        // 7: pomona.v1.PublishManifestRequest
+	(*CreatePolicyRequest)(nil),           // 8: pomona.v1.CreatePolicyRequest
+	(*UpdatePolicyRequest)(nil),           // 9: pomona.v1.UpdatePolicyRequest
+	(*ListPoliciesRequest)(nil),           // 10: pomona.v1.ListPoliciesRequest
+	(*EnrollPatientsRequest)(nil),         // 11: pomona.v1.EnrollPatientsRequest
+	(*ResolvePatientsRequest)(nil),        // 12: pomona.v1.ResolvePatientsRequest
+	(*WithdrawConsentRequest)(nil),        // 13: pomona.v1.WithdrawConsentRequest
+	(*WithdrawPatientsRequest)(nil),       // 14: pomona.v1.WithdrawPatientsRequest
+	(*MergePatientsRequest)(nil),          // 15: pomona.v1.MergePatientsRequest
+	(*GetPriorSpendRequest)(nil),          // 16: pomona.v1.GetPriorSpendRequest
+	(*CorrectPriorSpendRequest)(nil),      // 17: pomona.v1.CorrectPriorSpendRequest
+	(*ListPriorSpendReviewsRequest)(nil),  // 18: pomona.v1.ListPriorSpendReviewsRequest
+	(*GetBudgetRequest)(nil),              // 19: pomona.v1.GetBudgetRequest
+	(*ListBudgetsRequest)(nil),            // 20: pomona.v1.ListBudgetsRequest
+	(*ListHospitalBudgetsRequest)(nil),    // 21: pomona.v1.ListHospitalBudgetsRequest
+	(*GetPatientPoliciesRequest)(nil),     // 22: pomona.v1.GetPatientPoliciesRequest
+	(*GetUploadChargeRequest)(nil),        // 23: pomona.v1.GetUploadChargeRequest
+	(*GetAllowanceHistogramRequest)(nil),  // 24: pomona.v1.GetAllowanceHistogramRequest
+	(*GetEnrollmentRequest)(nil),          // 25: pomona.v1.GetEnrollmentRequest
+	(*ReserveBudgetRequest)(nil),          // 26: pomona.v1.ReserveBudgetRequest
+	(*CommitBudgetRequest)(nil),           // 27: pomona.v1.CommitBudgetRequest
+	(*BatchTransactionsRequest)(nil),      // 28: pomona.v1.BatchTransactionsRequest
+	(*ReleaseBudgetRequest)(nil),          // 29: pomona.v1.ReleaseBudgetRequest
+	(*GetTransactionRequest)(nil),         // 30: pomona.v1.GetTransactionRequest
+	(*CreateStudyRequest)(nil),            // 31: pomona.v1.CreateStudyRequest
+	(*GetStudyRequest)(nil),               // 32: pomona.v1.GetStudyRequest
+	(*LocateStudiesRequest)(nil),          // 33: pomona.v1.LocateStudiesRequest
+	(*ListStudiesRequest)(nil),            // 34: pomona.v1.ListStudiesRequest
+	(*SetStudyStateRequest)(nil),          // 35: pomona.v1.SetStudyStateRequest
+	(*ListAttemptsRequest)(nil),           // 36: pomona.v1.ListAttemptsRequest
+	(*GetModelRequest)(nil),               // 37: pomona.v1.GetModelRequest
+	(*BatchReadsRequest)(nil),             // 38: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 39: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 40: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 41: pomona.v1.ListAuditRecordsRequest
+	(*ListAccessRecordsRequest)(nil),      // 42: pomona.v1.ListAccessRecordsRequest
+	(*GetReceiptRequest)(nil),             // 43: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 44: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 45: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 46: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 47: pomona.v1.AbortAttemptRequest
+	(*CommitAttemptRequest)(nil),          // 48: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 49: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 50: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 51: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 52: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 53: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 54: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 55: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 56: pomona.v1.ExcuseNodeResponse
+	(*UpdateArchiveResponse)(nil),         // 57: pomona.v1.UpdateArchiveResponse
+	(*GetManifestResponse)(nil),           // 58: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 59: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 60: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 61: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 62: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 63: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 64: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 65: pomona.v1.WithdrawConsentResponse
+	(*WithdrawPatientsResponse)(nil),      // 66: pomona.v1.WithdrawPatientsResponse
+	(*MergePatientsResponse)(nil),         // 67: pomona.v1.MergePatientsResponse
+	(*GetPriorSpendResponse)(nil),         // 68: pomona.v1.GetPriorSpendResponse
+	(*CorrectPriorSpendResponse)(nil),     // 69: pomona.v1.CorrectPriorSpendResponse
+	(*ListPriorSpendReviewsResponse)(nil), // 70: pomona.v1.ListPriorSpendReviewsResponse
+	(*GetBudgetResponse)(nil),             // 71: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 72: pomona.v1.ListBudgetsResponse
+	(*ListHospitalBudgetsResponse)(nil),   // 73: pomona.v1.ListHospitalBudgetsResponse
+	(*GetPatientPoliciesResponse)(nil),    // 74: pomona.v1.GetPatientPoliciesResponse
+	(*GetUploadChargeResponse)(nil),       // 75: pomona.v1.GetUploadChargeResponse
+	(*GetAllowanceHistogramResponse)(nil), // 76: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 77: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 78: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 79: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 80: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 81: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 82: pomona.v1.GetTransactionResponse
+	(*CreateStudyResponse)(nil),           // 83: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 84: pomona.v1.GetStudyResponse
+	(*LocateStudiesResponse)(nil),         // 85: pomona.v1.LocateStudiesResponse
+	(*ListStudiesResponse)(nil),           // 86: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 87: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 88: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 89: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 90: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 91: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 92: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 93: pomona.v1.ListAuditRecordsResponse
+	(*ListAccessRecordsResponse)(nil),     // 94: pomona.v1.ListAccessRecordsResponse
+	(*GetReceiptResponse)(nil),            // 95: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 96: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 97: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 98: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 99: pomona.v1.AbortAttemptResponse
+	(*CommitAttemptResponse)(nil),         // 100: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 101: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 102: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 103: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,   // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -193,105 +196,107 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	2,   // 2: pomona.v1.LedgerService.GetReadiness:input_type -> pomona.v1.GetReadinessRequest
 	3,   // 3: pomona.v1.LedgerService.UpdateNodes:input_type -> pomona.v1.UpdateNodesRequest
 	4,   // 4: pomona.v1.LedgerService.ExcuseNode:input_type -> pomona.v1.ExcuseNodeRequest
-	5,   // 5: pomona.v1.LedgerService.GetManifest:input_type -> pomona.v1.GetManifestRequest
-	6,   // 6: pomona.v1.LedgerService.PublishManifest:input_type -> pomona.v1.PublishManifestRequest
-	7,   // 7: pomona.v1.LedgerService.CreatePolicy:input_type -> pomona.v1.CreatePolicyRequest
-	8,   // 8: pomona.v1.LedgerService.UpdatePolicy:input_type -> pomona.v1.UpdatePolicyRequest
-	9,   // 9: pomona.v1.LedgerService.ListPolicies:input_type -> pomona.v1.ListPoliciesRequest
-	10,  // 10: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
-	11,  // 11: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
-	12,  // 12: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
-	13,  // 13: pomona.v1.LedgerService.WithdrawPatients:input_type -> pomona.v1.WithdrawPatientsRequest
-	14,  // 14: pomona.v1.LedgerService.MergePatients:input_type -> pomona.v1.MergePatientsRequest
-	15,  // 15: pomona.v1.LedgerService.GetPriorSpend:input_type -> pomona.v1.GetPriorSpendRequest
-	16,  // 16: pomona.v1.LedgerService.CorrectPriorSpend:input_type -> pomona.v1.CorrectPriorSpendRequest
-	17,  // 17: pomona.v1.LedgerService.ListPriorSpendReviews:input_type -> pomona.v1.ListPriorSpendReviewsRequest
-	18,  // 18: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
-	19,  // 19: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
-	20,  // 20: pomona.v1.LedgerService.ListHospitalBudgets:input_type -> pomona.v1.ListHospitalBudgetsRequest
-	21,  // 21: pomona.v1.LedgerService.GetPatientPolicies:input_type -> pomona.v1.GetPatientPoliciesRequest
-	22,  // 22: pomona.v1.LedgerService.GetUploadCharge:input_type -> pomona.v1.GetUploadChargeRequest
-	23,  // 23: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
-	24,  // 24: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
-	25,  // 25: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
-	26,  // 26: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
-	27,  // 27: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
-	28,  // 28: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
-	29,  // 29: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
-	30,  // 30: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
-	31,  // 31: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
-	32,  // 32: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
-	33,  // 33: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
-	34,  // 34: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
-	35,  // 35: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
-	36,  // 36: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	37,  // 37: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
-	38,  // 38: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	39,  // 39: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	40,  // 40: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	41,  // 41: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
-	42,  // 42: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	43,  // 43: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	44,  // 44: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	45,  // 45: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	46,  // 46: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	47,  // 47: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	48,  // 48: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	49,  // 49: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	50,  // 50: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	51,  // 51: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	52,  // 52: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	53,  // 53: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	54,  // 54: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	55,  // 55: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	56,  // 56: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	57,  // 57: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	58,  // 58: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	59,  // 59: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
-	60,  // 60: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	61,  // 61: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	62,  // 62: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	63,  // 63: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	64,  // 64: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
-	65,  // 65: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
-	66,  // 66: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
-	67,  // 67: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
-	68,  // 68: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
-	69,  // 69: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	70,  // 70: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	71,  // 71: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
-	72,  // 72: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
-	73,  // 73: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
-	74,  // 74: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	75,  // 75: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	76,  // 76: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	77,  // 77: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	78,  // 78: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	79,  // 79: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	80,  // 80: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	81,  // 81: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	82,  // 82: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	83,  // 83: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
-	84,  // 84: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	85,  // 85: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	86,  // 86: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	87,  // 87: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	88,  // 88: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	89,  // 89: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	90,  // 90: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	91,  // 91: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	92,  // 92: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
-	93,  // 93: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	94,  // 94: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	95,  // 95: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	96,  // 96: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	97,  // 97: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	98,  // 98: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	99,  // 99: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	100, // 100: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	101, // 101: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	51,  // [51:102] is the sub-list for method output_type
-	0,   // [0:51] is the sub-list for method input_type
+	5,   // 5: pomona.v1.LedgerService.UpdateArchive:input_type -> pomona.v1.UpdateArchiveRequest
+	6,   // 6: pomona.v1.LedgerService.GetManifest:input_type -> pomona.v1.GetManifestRequest
+	7,   // 7: pomona.v1.LedgerService.PublishManifest:input_type -> pomona.v1.PublishManifestRequest
+	8,   // 8: pomona.v1.LedgerService.CreatePolicy:input_type -> pomona.v1.CreatePolicyRequest
+	9,   // 9: pomona.v1.LedgerService.UpdatePolicy:input_type -> pomona.v1.UpdatePolicyRequest
+	10,  // 10: pomona.v1.LedgerService.ListPolicies:input_type -> pomona.v1.ListPoliciesRequest
+	11,  // 11: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
+	12,  // 12: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
+	13,  // 13: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
+	14,  // 14: pomona.v1.LedgerService.WithdrawPatients:input_type -> pomona.v1.WithdrawPatientsRequest
+	15,  // 15: pomona.v1.LedgerService.MergePatients:input_type -> pomona.v1.MergePatientsRequest
+	16,  // 16: pomona.v1.LedgerService.GetPriorSpend:input_type -> pomona.v1.GetPriorSpendRequest
+	17,  // 17: pomona.v1.LedgerService.CorrectPriorSpend:input_type -> pomona.v1.CorrectPriorSpendRequest
+	18,  // 18: pomona.v1.LedgerService.ListPriorSpendReviews:input_type -> pomona.v1.ListPriorSpendReviewsRequest
+	19,  // 19: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
+	20,  // 20: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
+	21,  // 21: pomona.v1.LedgerService.ListHospitalBudgets:input_type -> pomona.v1.ListHospitalBudgetsRequest
+	22,  // 22: pomona.v1.LedgerService.GetPatientPolicies:input_type -> pomona.v1.GetPatientPoliciesRequest
+	23,  // 23: pomona.v1.LedgerService.GetUploadCharge:input_type -> pomona.v1.GetUploadChargeRequest
+	24,  // 24: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
+	25,  // 25: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
+	26,  // 26: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
+	27,  // 27: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
+	28,  // 28: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
+	29,  // 29: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
+	30,  // 30: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
+	31,  // 31: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
+	32,  // 32: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
+	33,  // 33: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
+	34,  // 34: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
+	35,  // 35: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
+	36,  // 36: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
+	37,  // 37: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
+	38,  // 38: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	39,  // 39: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	40,  // 40: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	41,  // 41: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	42,  // 42: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
+	43,  // 43: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	44,  // 44: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	45,  // 45: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	46,  // 46: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	47,  // 47: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	48,  // 48: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	49,  // 49: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	50,  // 50: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	51,  // 51: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	52,  // 52: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	53,  // 53: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	54,  // 54: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	55,  // 55: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	56,  // 56: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	57,  // 57: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
+	58,  // 58: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	59,  // 59: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	60,  // 60: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	61,  // 61: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	62,  // 62: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	63,  // 63: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	64,  // 64: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	65,  // 65: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	66,  // 66: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
+	67,  // 67: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
+	68,  // 68: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
+	69,  // 69: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
+	70,  // 70: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
+	71,  // 71: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	72,  // 72: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	73,  // 73: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
+	74,  // 74: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
+	75,  // 75: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
+	76,  // 76: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	77,  // 77: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	78,  // 78: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	79,  // 79: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	80,  // 80: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	81,  // 81: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	82,  // 82: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	83,  // 83: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	84,  // 84: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	85,  // 85: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
+	86,  // 86: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	87,  // 87: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	88,  // 88: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	89,  // 89: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	90,  // 90: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	91,  // 91: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	92,  // 92: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	93,  // 93: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	94,  // 94: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
+	95,  // 95: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	96,  // 96: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	97,  // 97: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	98,  // 98: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	99,  // 99: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	100, // 100: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	101, // 101: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	102, // 102: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	103, // 103: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	52,  // [52:104] is the sub-list for method output_type
+	0,   // [0:52] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -304,6 +309,7 @@ func file_pomona_v1_ledger_proto_init() {
 	}
 	file_pomona_v1_access_proto_init()
 	file_pomona_v1_account_proto_init()
+	file_pomona_v1_archive_proto_init()
 	file_pomona_v1_audit_proto_init()
 	file_pomona_v1_budget_proto_init()
 	file_pomona_v1_health_proto_init()

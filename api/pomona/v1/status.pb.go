@@ -233,8 +233,10 @@ type GetStatusResponse struct {
 	// 15 s, in order of principal.
 	ServerVersions []*ServerVersion `protobuf:"bytes,31,rep,name=server_versions,json=serverVersions,proto3" json:"server_versions,omitempty"`
 	// In order of name. Empty without probe_aggregators.
-	Aggregators   []*AggregatorStatus `protobuf:"bytes,10,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
-	Ledger        *LedgerIdentity     `protobuf:"bytes,40,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Aggregators []*AggregatorStatus `protobuf:"bytes,10,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	Ledger      *LedgerIdentity     `protobuf:"bytes,40,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// Unset until an upgraded ledger has added its locations.
+	Archive       *ArchiveSettings `protobuf:"bytes,50,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *GetStatusResponse) GetAggregators() []*AggregatorStatus {
 func (x *GetStatusResponse) GetLedger() *LedgerIdentity {
 	if x != nil {
 		return x.Ledger
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetArchive() *ArchiveSettings {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -478,7 +487,9 @@ type NodeStatus struct {
 	// The most frequent first.
 	ShedWork []*ShedWork `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
 	// The version of the node's binary. Zero means 1 if the node is reachable.
-	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	// Unset if the node is unreachable or below version 4.
+	Archive       *NodeArchiveStatus `protobuf:"bytes,50,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +571,13 @@ func (x *NodeStatus) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetArchive() *NodeArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 type GroupStatus struct {
@@ -796,7 +814,7 @@ var File_pomona_v1_status_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/status.proto\x12\tpomona.v1\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/health.proto\x1a\x14pomona/v1/node.proto\"\x12\n" +
+	"\x16pomona/v1/status.proto\x12\tpomona.v1\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/health.proto\x1a\x14pomona/v1/node.proto\"\x12\n" +
 	"\x10GetLayoutRequest\"\x8f\x01\n" +
 	"\x11GetLayoutResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -804,7 +822,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x14decision_group_count\x18\x02 \x01(\rR\x12decisionGroupCount\x12'\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"?\n" +
 	"\x10GetStatusRequest\x12+\n" +
-	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\xb3\x03\n" +
+	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\xe9\x03\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.NodeStatusR\x05nodes\x12.\n" +
@@ -815,7 +833,8 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x0fserver_versions\x18\x1f \x03(\v2\x18.pomona.v1.ServerVersionR\x0eserverVersions\x12=\n" +
 	"\vaggregators\x18\n" +
 	" \x03(\v2\x1b.pomona.v1.AggregatorStatusR\vaggregators\x121\n" +
-	"\x06ledger\x18( \x01(\v2\x19.pomona.v1.LedgerIdentityR\x06ledger\"w\n" +
+	"\x06ledger\x18( \x01(\v2\x19.pomona.v1.LedgerIdentityR\x06ledger\x124\n" +
+	"\aarchive\x182 \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\aarchive\"w\n" +
 	"\x0eLedgerIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
@@ -824,7 +843,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\rServerVersion\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xe6\x01\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\x9e\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -833,7 +852,8 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12*\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x120\n" +
 	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversionJ\x04\b\a\x10\b\"\xb9\x03\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x126\n" +
+	"\aarchive\x182 \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"\xb9\x03\n" +
 	"\vGroupStatus\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\x04kind\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12$\n" +
@@ -889,8 +909,10 @@ var file_pomona_v1_status_proto_goTypes = []any{
 	(*GroupStatus)(nil),       // 8: pomona.v1.GroupStatus
 	(*ReplicaStatus)(nil),     // 9: pomona.v1.ReplicaStatus
 	(*AggregatorStatus)(nil),  // 10: pomona.v1.AggregatorStatus
-	(NodeState)(0),            // 11: pomona.v1.NodeState
-	(*ShedWork)(nil),          // 12: pomona.v1.ShedWork
+	(*ArchiveSettings)(nil),   // 11: pomona.v1.ArchiveSettings
+	(NodeState)(0),            // 12: pomona.v1.NodeState
+	(*ShedWork)(nil),          // 13: pomona.v1.ShedWork
+	(*NodeArchiveStatus)(nil), // 14: pomona.v1.NodeArchiveStatus
 }
 var file_pomona_v1_status_proto_depIdxs = []int32{
 	7,  // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
@@ -898,15 +920,17 @@ var file_pomona_v1_status_proto_depIdxs = []int32{
 	6,  // 2: pomona.v1.GetStatusResponse.server_versions:type_name -> pomona.v1.ServerVersion
 	10, // 3: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
 	5,  // 4: pomona.v1.GetStatusResponse.ledger:type_name -> pomona.v1.LedgerIdentity
-	11, // 5: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
-	12, // 6: pomona.v1.NodeStatus.shed_work:type_name -> pomona.v1.ShedWork
-	0,  // 7: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
-	9,  // 8: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 5: pomona.v1.GetStatusResponse.archive:type_name -> pomona.v1.ArchiveSettings
+	12, // 6: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
+	13, // 7: pomona.v1.NodeStatus.shed_work:type_name -> pomona.v1.ShedWork
+	14, // 8: pomona.v1.NodeStatus.archive:type_name -> pomona.v1.NodeArchiveStatus
+	0,  // 9: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
+	9,  // 10: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_status_proto_init() }
@@ -914,6 +938,7 @@ func file_pomona_v1_status_proto_init() {
 	if File_pomona_v1_status_proto != nil {
 		return
 	}
+	file_pomona_v1_archive_proto_init()
 	file_pomona_v1_error_proto_init()
 	file_pomona_v1_health_proto_init()
 	file_pomona_v1_node_proto_init()

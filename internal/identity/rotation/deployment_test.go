@@ -22,7 +22,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
-	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -237,7 +237,7 @@ pomona manifest draft --revoke researcher/bob --config stale/admin.toml --out st
 
 // checkSecondLedger initializes a ledger from new files, with the operator's copy of the first manifest, which names none.
 func (consortium *consortium) checkSecondLedger() {
-	address, release, err := localcluster.ReserveAddress()
+	address, release, err := loopback.ReserveAddress()
 	testutil.RequireNoError(consortium.t, err)
 	consortium.t.Cleanup(release)
 	consortium.runScript(fmt.Sprintf(`cat > second.toml <<'END'

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -40,7 +40,7 @@ func startPageShell(t *testing.T, pagePath string) *pageShell {
 	page := portPattern.ReplaceAllStringFunc(string(testutil.Must(os.ReadFile(pagePath))), func(text string) string {
 		match := portPattern.FindStringSubmatch(text)
 		if portsByOriginal[match[2]] == "" {
-			address, release, err := localcluster.ReserveAddress()
+			address, release, err := loopback.ReserveAddress()
 			testutil.RequireNoError(t, err)
 			t.Cleanup(release)
 			_, portsByOriginal[match[2]], err = net.SplitHostPort(address)

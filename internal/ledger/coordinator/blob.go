@@ -29,6 +29,8 @@ type Staging struct {
 	RequestDigest []byte
 	// Tenant is StageChunk.tenant, which needs cluster version 3.
 	Tenant string
+	// Kind is StageChunk.kind for the values that are added next, which needs cluster version 4.
+	Kind   statev1.BlobKind
 	Chunks []*statev1.DecisionCommand
 }
 
@@ -41,7 +43,7 @@ func (staging *Staging) AddBlob(value []byte) *statev1.Blob {
 	}
 	blob, chunks := decision.SplitBlob(max(id, 1), value)
 	for _, chunk := range chunks {
-		chunk.GetStageChunk().Tenant = staging.Tenant
+		chunk.GetStageChunk().Tenant, chunk.GetStageChunk().Kind = staging.Tenant, staging.Kind
 	}
 	staging.Chunks = append(staging.Chunks, chunks...)
 	return blob

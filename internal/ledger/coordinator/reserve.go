@@ -7,11 +7,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
@@ -118,10 +120,12 @@ func collectAnswers(calls []router.Call, cohort *Cohort) ([]*statev1.ShardPatien
 			refusal = call.Err
 		case !apierror.IsRetryable(call.Err):
 			return nil, call.Err
+		case strings.Contains(call.Err.Error(), archiver.ErrUnavailable.Error()):
+			refusal = call.Err
 		}
 	}
 	if err := cohort.CheckMajority(len(answers)); err != nil {
-		// A refusal tells the caller its resource and retry delay.
+		// A refusal tells the caller its cause, and any retry delay.
 		return answers, cmp.Or(refusal, err)
 	}
 	return answers, nil

@@ -56,6 +56,11 @@ func (client *Client) ExcuseNode(ctx context.Context, request *pomonav1.ExcuseNo
 	return callLedger(ctx, client, stub.ExcuseNode, request, largeCall)
 }
 
+// UpdateArchive calls LedgerService.UpdateArchive.
+func (client *Client) UpdateArchive(ctx context.Context, request *pomonav1.UpdateArchiveRequest) (*pomonav1.UpdateArchiveResponse, error) {
+	return callLedger(ctx, client, stub.UpdateArchive, request, largeCall)
+}
+
 // CreatePolicy calls LedgerService.CreatePolicy.
 func (client *Client) CreatePolicy(ctx context.Context, request *pomonav1.CreatePolicyRequest) (*pomonav1.CreatePolicyResponse, error) {
 	return callLedger(ctx, client, requireCompatibleLedger(client, stub.CreatePolicy), request, smallCall)

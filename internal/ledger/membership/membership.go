@@ -17,6 +17,7 @@ import (
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
@@ -36,6 +37,7 @@ type Manager struct {
 	Router     *router.Router
 	Placements *placementcache.Cache
 	Policies   *policycache.Cache
+	Archiver   *archiver.Archiver
 	Logger     *slog.Logger
 	// CheckPeer is called for a node that has denied a poll.
 	CheckPeer func(ctx context.Context, nodeID uint64)
@@ -50,6 +52,7 @@ func (manager *Manager) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { manager.watchParent(ctx) })
 	running.Go(func() { manager.watchRandomPeers(ctx) })
+	running.Go(func() { manager.Archiver.Run(ctx) })
 	manager.runReplicas(ctx)
 	running.Wait()
 }

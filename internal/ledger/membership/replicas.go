@@ -67,6 +67,7 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 	running.Go(func() { manager.Router.FollowLocalReplica(id) })
 	running.Go(func() { manager.runWhileLeading(ctx, id, manager.runMoves) })
 	running.Go(func() { manager.runWhileLeading(ctx, id, manager.followClusterVersion) })
+	running.Go(func() { manager.runWhileLeading(ctx, id, manager.Archiver.LeadGroup) })
 	switch id.GetKind() {
 	case pomonav1.GroupKind_GROUP_KIND_CATALOG:
 		running.Go(func() { manager.watchLocalCatalog(ctx) })

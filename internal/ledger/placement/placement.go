@@ -97,6 +97,11 @@ func ApplyCommand(current *statev1.Placement, command *statev1.CatalogCommand) (
 		next.ClusterVersion = max(next.ClusterVersion, operation.RaiseClusterVersion.GetClusterVersion())
 	case *statev1.CatalogCommand_AssignLedgerId:
 		next.LedgerId = cmp.Or(next.LedgerId, operation.AssignLedgerId)
+	case *statev1.CatalogCommand_UpdateArchive:
+		if next.Archive = operation.UpdateArchive; !proto.Equal(next, current) && next.Archive.GetVersion() != current.Archive.GetVersion()+1 {
+			err = apierror.NewDetail(apierror.Stale, "another request has changed the archive's settings to version %d: repeat the change",
+				current.Archive.GetVersion())
+		}
 	case *statev1.CatalogCommand_FinishMove:
 		if group := FindGroup(next, operation.FinishMove.GetGroupId()); group != nil &&
 			group.MoveVersion == operation.FinishMove.GetMoveVersion() {

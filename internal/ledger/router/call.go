@@ -43,6 +43,17 @@ func WithOverloadRetry(ctx context.Context) context.Context {
 	return context.WithValue(ctx, overloadRetryKey{}, true)
 }
 
+type sampledKey struct{}
+
+// WithSampling marks the commands of a sampled direct transaction, whose results wait for the archive. Only those of
+// cluster version 4 may be marked.
+func WithSampling(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sampledKey{}, true)
+}
+
+// IsSampled reports whether ctx is from [WithSampling].
+func IsSampled(ctx context.Context) bool { return ctx.Value(sampledKey{}) != nil }
+
 // callSet wakes the goroutine that waits for several calls once, when all have their results.
 type callSet struct {
 	pendingCount atomic.Int32
@@ -147,7 +158,7 @@ func (pending *pendingCall) finishAttempt(result *peerv1.CallResult) {
 	switch {
 	case result.Error.GetReason() == apierror.Overloaded && pending.canRetryOverload():
 		time.AfterFunc(fullQueueRetryDelay, pending.startAttempt)
-	case result.Error.GetReason() != apierror.Unavailable:
+	case result.Error.GetReason() != apierror.Unavailable, result.IsFinal:
 		pending.setResult(result)
 	case pending.hasExpired():
 		// A timeout says nothing about who leads, and a new view would cancel and repeat all other calls.

@@ -11,9 +11,11 @@ import (
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
+	"github.com/pomona-consortium/pomona/internal/replication"
 )
 
 const (
@@ -36,10 +38,20 @@ const (
 
 var errCallLost = errors.New("the call or its result was lost")
 
-// datagramHost is the part of [replication.Host] that a forwarder uses.
+// gatedHost is the [datagramHost] of a node.
+type gatedHost struct {
+	*archiver.Archiver
+	host *replication.Host
+}
+
+func (gated gatedHost) SendDatagram(nodeID uint64, payload []byte) {
+	gated.host.SendDatagram(nodeID, payload)
+}
+
+// datagramHost is what a forwarder uses of its node.
 type datagramHost interface {
 	SendDatagram(nodeID uint64, payload []byte)
-	StartProposal(groupID uint32, command []byte, deadline time.Time, done func([]byte, error))
+	StartProposal(groupID uint32, command []byte, isSampled bool, deadline time.Time, done func([]byte, error))
 	StartQuery(groupID uint32, query []byte, deadline time.Time, done func([]byte, error))
 }
 
@@ -178,7 +190,7 @@ func (forwarder *forwarder) startOnReplica(
 ) {
 	switch call.GetKind() {
 	case peerv1.CallKind_CALL_KIND_PROPOSE:
-		forwarder.host.StartProposal(uint32(id), call.Payload, deadline, done)
+		forwarder.host.StartProposal(uint32(id), call.Payload, call.IsSampled, deadline, done)
 	case peerv1.CallKind_CALL_KIND_QUERY:
 		forwarder.host.StartQuery(uint32(id), call.Payload, deadline, done)
 	default:

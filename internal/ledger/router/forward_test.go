@@ -29,13 +29,13 @@ func (host *fakeHost) SendDatagram(_ uint64, payload []byte) {
 	}
 }
 
-func (host *fakeHost) StartProposal(_ uint32, command []byte, _ time.Time, done func([]byte, error)) {
+func (host *fakeHost) StartProposal(_ uint32, command []byte, _ bool, _ time.Time, done func([]byte, error)) {
 	host.callCount.Add(1)
 	time.AfterFunc(host.serviceDuration, func() { done(command, nil) })
 }
 
 func (host *fakeHost) StartQuery(groupID uint32, query []byte, deadline time.Time, done func([]byte, error)) {
-	host.StartProposal(groupID, query, deadline, done)
+	host.StartProposal(groupID, query, false, deadline, done)
 }
 
 // recordingHandler receives a description of each end of a call.

@@ -25,6 +25,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
+	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -32,12 +33,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // Options configure a Router. All fields are required.
 type Options struct {
-	Host       *replication.Host
+	Host *replication.Host
+	// Archiver runs every call on Host.
+	Archiver   *archiver.Archiver
 	Dialer     *transport.Dialer
 	NodeID     uint64
 	Layout     sharding.Layout
@@ -68,7 +70,7 @@ type Router struct {
 // New returns a router that works until ctx ends.
 func New(ctx context.Context, options Options) *Router {
 	router := &Router{ctx: ctx, options: options, peers: map[uint64]*Peer{}, groups: map[sharding.GroupID]*group{}}
-	router.forwarder = newForwarder(options.Host, options.NodeID, options.Layout)
+	router.forwarder = newForwarder(gatedHost{options.Archiver, options.Host}, options.NodeID, options.Layout)
 	options.Host.SetDatagramHandler(router.forwarder.handleDatagram)
 	for _, id := range options.Layout.ListGroups() {
 		router.groups[id] = newGroup(router, id)
@@ -123,7 +125,7 @@ type Call struct {
 func (router *Router) RunCalls(ctx context.Context, calls []Call) {
 	pending, set := make([]pendingCall, len(calls)), &callSet{done: make(chan struct{})}
 	set.pendingCount.Store(int32(len(calls)))
-	hasTimeout := false
+	hasTimeout, isSampled := false, IsSampled(ctx)
 	for index, call := range calls {
 		if call.Timeout != 0 && !hasTimeout {
 			timeoutCtx, cancel := context.WithTimeout(ctx, call.Timeout)
@@ -131,6 +133,7 @@ func (router *Router) RunCalls(ctx context.Context, calls []Call) {
 			ctx, hasTimeout = timeoutCtx, true
 		}
 		pending[index] = pendingCall{ctx: ctx, router: router, id: call.GroupID, set: set}
+		pending[index].call.IsSampled = isSampled
 		if pending[index].call.Kind = peerv1.CallKind_CALL_KIND_PROPOSE; call.IsQuery {
 			pending[index].call.Kind = peerv1.CallKind_CALL_KIND_QUERY
 		}
@@ -148,7 +151,7 @@ func (router *Router) QueryShard(ctx context.Context, shard uint32, query *state
 }
 
 // QueryLocalShard queries this node's replica, whose state is committed but may
-// be stale. It fails if the node has no recovered replica.
+// be stale. It fails if the node has no recovered replica, or if the result could show an unarchived enrollment.
 func (router *Router) QueryLocalShard(shard uint32, query *statev1.ShardQuery) (*statev1.ShardResult, error) {
 	return queryLocalReplica(router, sharding.MakeShardID(shard), query, &statev1.ShardResult{})
 }
@@ -202,10 +205,8 @@ func callGroup[Result machineResult](
 }
 
 func queryLocalReplica[Result machineResult](router *Router, id sharding.GroupID, query proto.Message, result Result) (Result, error) {
-	payload := protocodec.MustMarshal(query)
-	if err := router.options.Host.ReadLocal(
-		uint32(id), func(machine statestore.StateMachine) { payload = machine.Query(payload) },
-	); err != nil {
+	payload, err := router.options.Archiver.QueryLocal(uint32(id), protocodec.MustMarshal(query))
+	if err != nil {
 		return result, err
 	}
 	return result, decodeResult(id, payload, result)

@@ -7,6 +7,7 @@ import (
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -55,13 +56,13 @@ func (router *Router) executeCall(ctx context.Context, id sharding.GroupID, call
 func (router *Router) callReplica(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
 	var payload []byte
 	var err error
-	switch host, kind := router.options.Host, call.GetKind(); kind {
+	switch kind := call.GetKind(); kind {
 	case peerv1.CallKind_CALL_KIND_PROPOSE:
-		payload, err = host.Propose(ctx, uint32(id), call.Payload)
+		payload, err = router.options.Archiver.Propose(ctx, uint32(id), call.Payload, call.IsSampled)
 	case peerv1.CallKind_CALL_KIND_QUERY:
-		payload, err = host.Query(ctx, uint32(id), call.Payload)
+		payload, err = router.options.Archiver.Query(ctx, uint32(id), call.Payload)
 	case peerv1.CallKind_CALL_KIND_PROBE:
-		err = host.Read(ctx, uint32(id), func(statestore.StateMachine) {})
+		err = router.options.Host.Read(ctx, uint32(id), func(statestore.StateMachine) {})
 	default:
 		return &peerv1.CallResult{Error: apierror.NewDetail(apierror.InvalidArgument, "kind is %v, which is not defined", kind)}
 	}
@@ -77,6 +78,7 @@ func newCallResult(id sharding.GroupID, payload []byte, err error) *peerv1.CallR
 		return &peerv1.CallResult{Error: refusal}
 	}
 	result := newUnavailableResult(err)
+	result.IsFinal = errors.Is(err, archiver.ErrUnavailable)
 	if notLeader, found := errors.AsType[*replication.NotLeaderError](err); found {
 		result.LeaderNodeId = notLeader.LeaderID
 	}
@@ -90,7 +92,7 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 		DecisionGroupCount: uint32(router.options.Layout.DecisionGroupCount),
 	}
 	response.Version, response.Callers = clusterversion.Current, router.options.Callers.ListServers()
-	response.ShedWork = router.options.Admission.ListShedWork()
+	response.ShedWork, response.Archive = router.options.Admission.ListShedWork(), router.options.Archiver.GetStatus()
 	for _, status := range router.options.Host.ListStatuses() {
 		if status.Role == replication.RoleRemoved {
 			continue

@@ -52,10 +52,11 @@ type methodClass struct {
 }
 
 var classesByMethod = map[string]methodClass{
-	"GetLayout":   {isExempt: true},
-	"GetStatus":   {isExempt: true},
-	"UpdateNodes": {isExempt: true},
-	"ExcuseNode":  {isExempt: true},
+	"GetLayout":     {isExempt: true},
+	"GetStatus":     {isExempt: true},
+	"UpdateNodes":   {isExempt: true},
+	"UpdateArchive": {isExempt: true},
+	"ExcuseNode":    {isExempt: true},
 
 	"ReserveAttempt": {priority: admission.PriorityRound, stage: admission.StageReserve, extraCost: roundCallCost},
 	"CommitAttempt":  {priority: admission.PriorityRound, stage: admission.StageCommit, extraCost: roundCallCost},

@@ -25,10 +25,11 @@ const (
 // restrict a hospital to its own patients and a researcher to its own studies.
 func GetPermissions() transport.Permissions {
 	return transport.Permissions{
-		pomonav1connect.LedgerServiceGetLayoutProcedure:   identity.ListRoles(),
-		pomonav1connect.LedgerServiceGetStatusProcedure:   {operator, auditor},
-		pomonav1connect.LedgerServiceUpdateNodesProcedure: {operator},
-		pomonav1connect.LedgerServiceExcuseNodeProcedure:  {operator},
+		pomonav1connect.LedgerServiceGetLayoutProcedure:     identity.ListRoles(),
+		pomonav1connect.LedgerServiceGetStatusProcedure:     {operator, auditor},
+		pomonav1connect.LedgerServiceUpdateNodesProcedure:   {operator},
+		pomonav1connect.LedgerServiceUpdateArchiveProcedure: {operator},
+		pomonav1connect.LedgerServiceExcuseNodeProcedure:    {operator},
 
 		pomonav1connect.LedgerServiceGetReadinessProcedure: {operator, auditor, researcher, hospital, client},
 

@@ -19,6 +19,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
@@ -207,11 +208,11 @@ func (service *Service) CommitAttempt(
 	// A retry is the same commit with or without the admitted set.
 	request.AdmittedPatientSet = nil
 	staging := coordinator.Staging{RequestDigest: hashRoundRequest(request, &request.SealedSum.MaskedSum)}
+	staging.Kind = service.getBlobKind(statev1.BlobKind_BLOB_KIND_SEALED_SUM)
 	round := &statev1.RoundCommit{
 		Certificate:       request.Certificate,
 		MaskedSum:         staging.AddBlob(request.SealedSum.MaskedSum),
 		UnmaskingRecord:   staging.AddBlob(request.SealedSum.UnmaskingRecord),
-		Survivors:         staging.AddBlob([]byte(strings.Join(request.Survivors, "\n"))),
 		RosterClientCount: request.RosterClientCount,
 		SurvivorCount:     uint32(len(request.Survivors)),
 		ManifestSequence:  manifestSequence,
@@ -220,10 +221,20 @@ func (service *Service) CommitAttempt(
 		round.Packages = append(round.Packages,
 			&statev1.StagedPackage{Trustee: prepared.Trustee, Package: staging.AddBlob(prepared.Package)})
 	}
+	staging.Kind = statev1.BlobKind_BLOB_KIND_UNSPECIFIED
+	round.Survivors = staging.AddBlob([]byte(strings.Join(request.Survivors, "\n")))
 	commit := &statev1.Commit{Subject: decision.MakeAttemptSubject(request.Attempt), RequestDigest: staging.RequestDigest, Round: round}
 	commit.CheckedSets = checkedSets
 	outcome, err := service.proposeCommit(ctx, request.Attempt.GetStudy(), &staging, commit, request.Mechanism, request.UnchargedPatientSet)
 	return &pomonav1.CommitAttemptResponse{Outcome: outcome}, err
+}
+
+// getBlobKind returns kind, which keeps a value out of the archive's log, once every node knows it.
+func (service *Service) getBlobKind(kind statev1.BlobKind) statev1.BlobKind {
+	if service.members.Placements.GetClusterVersion() < clusterversion.Fourth {
+		return statev1.BlobKind_BLOB_KIND_UNSPECIFIED
+	}
+	return kind
 }
 
 // checkUncharged returns the checked_sets of the request's Commit command.
@@ -326,6 +337,7 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	weightsHash := sha256.Sum256(request.Weights)
 	requestDigest := hashRoundRequest(request, &request.Weights, &request.OptimizerState)
 	staging := coordinator.Staging{RequestDigest: append(requestDigest, weightsHash[:]...)}
+	staging.Kind = service.getBlobKind(statev1.BlobKind_BLOB_KIND_MODEL)
 	release := &statev1.ReleaseModel{
 		Attempt: request.Attempt,
 		// The first value must not expire while the second is staged, so the second is no longer than the commit's sum.

@@ -55,7 +55,7 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	running.Wait()
 
 	current := service.members.Placements.GetPlacement()
-	response.PlacementVersion, response.Rebalancing = current.Version, current.Rebalancing
+	response.PlacementVersion, response.Rebalancing, response.Archive = current.Version, current.Rebalancing, current.Archive
 	response.ClusterVersion, response.ServerVersions = clusterversion.Normalize(current.ClusterVersion), mergeServerVersions(descriptions)
 	response.Ledger = service.manifests.DescribeLedger()
 	response.Ready = response.ClusterVersion >= clusterversion.MinCompatible && response.Ledger.Refusal == ""
@@ -63,7 +63,7 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 		description, isReachable := descriptions[node.Id]
 		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{
 			Id: node.Id, State: node.State, Address: node.Address, Zone: node.Zone,
-			Reachable: isReachable, Version: description.GetVersion(), ShedWork: description.GetShedWork(),
+			Reachable: isReachable, Version: description.GetVersion(), ShedWork: description.GetShedWork(), Archive: description.GetArchive(),
 		})
 		for _, replica := range description.GetReplicas() {
 			if index, found := slices.BinarySearch(ids, sharding.GroupID(replica.GroupId)); found {
@@ -93,6 +93,11 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 // UpdateNodes implements LedgerService.
 func (service *Service) UpdateNodes(ctx context.Context, request *pomonav1.UpdateNodesRequest) (*pomonav1.UpdateNodesResponse, error) {
 	return service.members.UpdateNodes(ctx, request)
+}
+
+// UpdateArchive implements LedgerService.
+func (service *Service) UpdateArchive(ctx context.Context, request *pomonav1.UpdateArchiveRequest) (*pomonav1.UpdateArchiveResponse, error) {
+	return service.members.Archiver.UpdateArchive(ctx, request)
 }
 
 // ExcuseNode implements LedgerService.

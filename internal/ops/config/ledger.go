@@ -29,6 +29,8 @@ type Ledger struct {
 	Nodes []LedgerNode `toml:"nodes"`
 	// Placement is optional; use GetInitialPlacement.
 	Placement *Placement `toml:"placement,omitempty"`
+	// Archive is required to run the node.
+	Archive *Archive `toml:"archive,omitempty"`
 	// RestoreID names the restore that created the cluster, if any. Only nodes with the same value communicate.
 	RestoreID string `toml:"restore_id,omitempty"`
 }

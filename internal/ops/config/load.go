@@ -226,7 +226,7 @@ func (config *Config) validateLedger() error {
 	if config.Server.DataDirectory == "" {
 		return errors.New("server.data_directory is missing, and a ledger node requires it")
 	}
-	return config.Ledger.Validate()
+	return cmp.Or(config.Ledger.Validate(), config.completeArchive())
 }
 
 func (config *Config) validateAggregator() error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -45,7 +46,7 @@ func TestStatusFailsWheneverRoundsCannotRun(t *testing.T) {
 	checkStatus(0, `The trustees were not checked`, "--wait", "1m", "--skip-trustees")
 
 	// A trustee that answers aggregators is of no use while it cannot read a commit.
-	closedAddress, releaseAddress, err := localcluster.ReserveAddress()
+	closedAddress, releaseAddress, err := loopback.ReserveAddress()
 	testutil.RequireNoError(t, err)
 	defer releaseAddress()
 	validConfig := testutil.Must(os.ReadFile(trustees[1].ConfigPath))

@@ -21,6 +21,7 @@ type Report struct {
 	Groups         []Group         `json:"groups"`
 	ClusterVersion uint32          `json:"cluster_version"`
 	ServerVersions []ServerVersion `json:"server_versions"`
+	Archive        Archive         `json:"archive"`
 	// Aggregators and Trustees are empty unless the status was requested with probe_aggregators.
 	Aggregators []Aggregator     `json:"aggregators"`
 	Trustees    []TrusteeProcess `json:"trustees"`
@@ -136,6 +137,7 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 				node.GetId(), node.GetAddress())
 		}
 	}
+	report.addArchive(status)
 	report.addAggregators(status)
 	return report
 }

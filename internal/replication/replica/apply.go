@@ -17,6 +17,9 @@ type applier struct {
 	group   storage.Group
 	storage *storage.Engine
 	open    statestore.OpenFunc
+	// isBarrier may be nil.
+	isBarrier func(command []byte) bool
+	archive   archiveState
 
 	mutex   sync.RWMutex
 	store   *storage.BufferedStore
@@ -64,6 +67,7 @@ func (applier *applier) load(checkpoint storage.Checkpoint, installBatch storage
 			storage.Fail("open the state machine of group %d at index %d: %w", applier.group, checkpoint.Position.Index, err)
 		}
 		applier.store, applier.machine, applier.applied = store, machine, checkpoint.Position
+		applier.loadArchiveState()
 	})
 }
 
@@ -80,23 +84,32 @@ func (applier *applier) close() {
 	applier.closeStore()
 }
 
+// decodePayload returns an empty payload for a membership change.
+func decodePayload(group storage.Group, entry *raftpb.Entry) wire.Payload {
+	if entry.GetType() != raftpb.EntryNormal {
+		return wire.Payload{}
+	}
+	payload, err := wire.DecodePayload(entry.GetData())
+	if err != nil {
+		storage.Fail("log entry %d of group %d is corrupt: %w", entry.GetIndex(), group, err)
+	}
+	return payload
+}
+
 // applyEntry returns the result of each command, and the state after a hash entry.
 func (applier *applier) applyEntry(entry *raftpb.Entry) ([][]byte, *capturedState) {
-	var payload wire.Payload
-	if entry.GetType() == raftpb.EntryNormal {
-		var err error
-		if payload, err = wire.DecodePayload(entry.GetData()); err != nil {
-			storage.Fail("log entry %d of group %d is corrupt: %w", entry.GetIndex(), applier.group, err)
-		}
-	}
+	payload := decodePayload(applier.group, entry)
 	results := make([][]byte, len(payload.Commands))
 	storedData, reference := applier.findStoredData(entry)
 	applier.runExclusively(func() {
 		applier.store.SetEntry(storedData, reference)
 		for index, command := range payload.Commands {
-			results[index] = applier.machine.Apply(command)
+			if results[index] = applier.machine.Apply(command); applier.isBarrier != nil && applier.isBarrier(command) {
+				applier.archive.barrierIndex.Store(entry.GetIndex())
+			}
 		}
 		applier.store.SetEntry(nil, valuestore.Reference{})
+		applier.applyArchiveMark(entry.GetIndex(), payload)
 		applier.applied = wire.GetPosition(entry)
 	})
 	if payload.RequestsHash {

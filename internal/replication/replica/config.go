@@ -70,6 +70,8 @@ type Config struct {
 	// CheckpointJitterPercent is added to each limit that starts a checkpoint. The logs of
 	// all shards grow in step, so without it every replica would write its checkpoint at the same time.
 	CheckpointJitterPercent uint64
+	// IsBarrier, if it is not nil, selects the commands that [Replica.GetBarrierIndex] follows.
+	IsBarrier func(command []byte) bool
 	// RetentionTotal is shared by the replicas of a node. If it is nil, the replica has its own.
 	RetentionTotal *RetentionTotal
 }

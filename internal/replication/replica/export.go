@@ -4,11 +4,15 @@ import "github.com/pomona-consortium/pomona/internal/replication/storage"
 
 // Export is a copy of a key space at one applied index, which later commands do not change. Any thread may read it,
 // until it is passed to [Replica.CloseExport] or the replica is closed.
-type Export struct{ snapshot storage.Snapshot }
+type Export struct {
+	// Index is that applied index.
+	Index    uint64
+	snapshot storage.Snapshot
+}
 
 // Scan calls visit for each key from start on, in ascending order, until visit returns false.
 func (export *Export) Scan(start []byte, visit func(key, value []byte) bool) {
-	export.snapshot.Scan(start, nil, visit)
+	export.snapshot.Scan(start, nil, func(key, value []byte) bool { return string(key) == ArchiveMarkKey || visit(key, value) })
 }
 
 // OpenExport passes to done an export that includes every entry applied so far. The replica must have recovered.
@@ -17,7 +21,7 @@ func (replica *Replica) OpenExport(done func(*Export)) {
 	replica.submit(QueueApply, func() {
 		applier.runExclusively(func() {
 			applier.machine.Flush()
-			export.snapshot = applier.store.OpenSnapshot()
+			export.Index, export.snapshot = applier.applied.Index, applier.store.OpenSnapshot()
 			applier.exports.Store(export, struct{}{})
 		})
 	}, func() { done(export) })

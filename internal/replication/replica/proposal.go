@@ -23,8 +23,8 @@ const (
 // Outcome is the result of a proposal.
 type Outcome struct {
 	Result []byte
-	// Index is the index of the entry that held the proposal.
-	Index uint64
+	// Index and Term are those of the entry that held the proposal.
+	Index, Term uint64
 	// Err is an [ErrOutcomeUnknown] if the proposal may still be applied. After
 	// any other error it never is.
 	Err error
@@ -35,6 +35,7 @@ type proposalKind int
 const (
 	proposalCommand proposalKind = iota
 	proposalHash
+	proposalArchiveMark
 	// proposalEmpty only waits for an entry to be applied.
 	proposalEmpty
 )
@@ -44,6 +45,8 @@ type proposal struct {
 	command  []byte
 	done     func(Outcome)
 	isUrgent bool
+	// archivedIndex is set for proposalArchiveMark.
+	archivedIndex uint64
 }
 
 func (proposal proposal) getSize() uint64 {
@@ -124,6 +127,7 @@ func (replica *Replica) flushProposals() {
 			count, size = count+1, size+proposal.getSize()
 			if proposal.kind != proposalCommand {
 				payload.RequestsHash, payload.HashStartKeys = proposal.kind == proposalHash, replica.comparison.nextKeys
+				payload.ArchivedIndex = proposal.archivedIndex
 				break
 			}
 			payload.Commands = append(payload.Commands, proposal.command)
@@ -167,7 +171,7 @@ func (replica *Replica) resolveProposals(position wire.Position, results [][]byt
 		}
 		removePrefix(&queue.proposed, 1)
 		for index, proposal := range entry.proposals {
-			outcome := Outcome{Index: position.Index}
+			outcome := Outcome{Index: position.Index, Term: position.Term}
 			if entry.position != position {
 				outcome = Outcome{Err: replica.newNotLeaderError()}
 			} else if proposal.kind == proposalCommand {

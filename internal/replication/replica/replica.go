@@ -162,7 +162,7 @@ func New(config Config) *Replica {
 		storage.Fail("log of group %d is corrupt: commit index %d exceeds last index %d",
 			config.GroupID, replica.hardState.CommitIndex, lastIndex)
 	}
-	replica.applier = applier{group: replica.group, storage: replica.storage, open: config.Open}
+	replica.applier = applier{group: replica.group, storage: replica.storage, open: config.Open, isBarrier: config.IsBarrier}
 	if replica.comparison.isDiverged = replica.group.IsDiverged(replica.disk); replica.comparison.isDiverged {
 		replica.logDivergence()
 	} else if checkpoint.Position.Index != 0 {

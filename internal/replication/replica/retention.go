@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
@@ -61,6 +62,8 @@ type retention struct {
 	checkpoint logMark
 	// nextTrimIndex is the applied index at the last trim.
 	nextTrimIndex uint64
+	// archiveReadIndex precedes the entries that the archiver last asked for, or is zero.
+	archiveReadIndex uint64
 }
 
 func (retention *retention) getDiskStart() wire.Position { return retention.marks[0].Position }
@@ -96,6 +99,9 @@ func (replica *Replica) trimMemoryLog(trimIndex uint64) {
 			retainAfter(peer.source.header.Last.Index)
 		}
 	}
+	if index := replica.retention.archiveReadIndex; index > 0 && replica.isLeader() {
+		retainAfter(max(index, replica.GetArchiveMark().CoveredIndex))
+	}
 	replica.log.discardPrefix(trimIndex)
 }
 
@@ -113,7 +119,7 @@ func (replica *Replica) measureDistance(start, end logMark) uint64 {
 	)
 }
 
-// trimDiskLog keeps what the checkpoint and the peers still need. It also keeps a window of the latest entries, so
+// trimDiskLog keeps what the checkpoint, the peers and the archive still need. It also keeps a window of the latest entries, so
 // that a follower that restarts needs no snapshot. The window slides, instead of advancing at each checkpoint, because
 // the node's files do not shrink: they would grow whenever more groups' logs than before were at their longest together.
 func (replica *Replica) trimDiskLog() {
@@ -148,6 +154,13 @@ func (replica *Replica) trimDiskLog() {
 	for _, peer := range replica.peers {
 		if peer.source != nil {
 			retainAfter(peer.source.startIndex)
+		}
+	}
+	// The bound on segments matters to a quiet group, whose few entries would keep every other group's bytes on disk.
+	if index := replica.GetArchiveMark().CoveredIndex; index > 0 && index < applied.Index {
+		if position := slices.IndexFunc(marks, func(mark logMark) bool { return mark.Index > index }); position > 0 &&
+			applied.segmentNumber-marks[position].segmentNumber <= archiveSegmentFactor*replica.limits.CheckpointSegmentCount {
+			retainAfter(index)
 		}
 	}
 	replica.setRetainedBytes(windowStart.offset - marks[droppedCount].offset)

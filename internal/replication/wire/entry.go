@@ -90,19 +90,34 @@ type Payload struct {
 	Commands     [][]byte
 	// HashStartKeys says where the hash starts in the tables that it reads in parts.
 	HashStartKeys [][]byte
+	// ArchivedIndex is positive in an archive mark, which needs cluster version 4 and requests no hash.
+	ArchivedIndex uint64
 }
 
-// AppendPayload appends: RequestsHash, Commands, and with RequestsHash also HashStartKeys.
+// The kinds of payload, besides 0 for one with only commands.
+const (
+	payloadHash        = 1
+	payloadArchiveMark = 2
+)
+
+// AppendPayload appends: the kind, Commands, and for that kind HashStartKeys or ArchivedIndex.
 func AppendPayload(buffer []byte, payload Payload) []byte {
 	size := 1 + binary.MaxVarintLen32
 	for _, command := range payload.Commands {
 		size += binary.MaxVarintLen32 + len(command)
 	}
-	buffer = AppendIntegers(slices.Grow(buffer, size), encodeBool(payload.RequestsHash), uint64(len(payload.Commands)))
+	kind := encodeBool(payload.RequestsHash)
+	if payload.ArchivedIndex > 0 {
+		kind = payloadArchiveMark
+	}
+	buffer = AppendIntegers(slices.Grow(buffer, size), kind, uint64(len(payload.Commands)))
 	for _, command := range payload.Commands {
 		buffer = AppendBytes(buffer, command)
 	}
-	if payload.RequestsHash {
+	switch kind {
+	case payloadArchiveMark:
+		buffer = AppendIntegers(buffer, payload.ArchivedIndex)
+	case payloadHash:
 		buffer = AppendIntegers(buffer, uint64(len(payload.HashStartKeys)))
 		for _, key := range payload.HashStartKeys {
 			buffer = AppendBytes(buffer, key)
@@ -117,9 +132,13 @@ func DecodePayload(data []byte) (Payload, error) {
 		return Payload{}, nil
 	}
 	decoder := NewDecoder(data)
-	payload := Payload{RequestsHash: decoder.readBool(), Commands: ReadList(decoder, decoder.ReadBytes)}
-	if payload.RequestsHash {
+	kind := decoder.ReadBounded("payload kind", payloadArchiveMark)
+	payload := Payload{RequestsHash: kind == payloadHash, Commands: ReadList(decoder, decoder.ReadBytes)}
+	switch kind {
+	case payloadHash:
 		payload.HashStartKeys = ReadList(decoder, decoder.ReadBytes)
+	case payloadArchiveMark:
+		payload.ArchivedIndex = decoder.ReadInteger()
 	}
 	return payload, decoder.Finish()
 }

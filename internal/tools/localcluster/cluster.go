@@ -28,6 +28,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
 
@@ -43,6 +44,10 @@ type Options struct {
 	IsDetached bool
 	// OmitsLedgerID gives a new cluster a manifest that names no ledger, as a real consortium or an earlier release has.
 	OmitsLedgerID bool
+	// ArchiveLocations replace the directory "archive" of a new or restored cluster. Each is absolute, or s3://BUCKET/PREFIX.
+	ArchiveLocations []string
+	// SnapshotIntervalS is ledger.archive.snapshot_interval_s.
+	SnapshotIntervalS int
 	// ConfigureProcess, if set, is called once for each process, whose exported fields are set.
 	ConfigureProcess func(*Process) ProcessOptions
 }
@@ -115,6 +120,7 @@ func (cluster *Cluster) createProcesses() error {
 	for index := range cluster.Topology.LedgerNodeCount + cluster.Topology.StandbyNodeCount {
 		principal := identity.NewLedgerPrincipal(uint64(index + 1))
 		cluster.LedgerNodes = append(cluster.LedgerNodes, cluster.newProcess("ledger-"+principal.Name, index, principal))
+		cluster.LedgerNodes[index].archive = cluster.newArchiveTable()
 		cluster.LedgerNodes[index].IsStandby = index >= cluster.Topology.LedgerNodeCount
 	}
 	for index := range cluster.Topology.AggregatorCount {
@@ -138,11 +144,11 @@ func (cluster *Cluster) createProcesses() error {
 			cluster.newProcess(name, index, identity.Principal{Role: identity.RoleRelay, Hospital: hospital, Name: name}))
 	}
 	for _, process := range cluster.ListProcesses() {
-		port, err := reservePort()
+		port, err := loopback.ReservePort()
 		if err != nil {
 			return fmt.Errorf("reserve a port for %s: %w", process.Name, err)
 		}
-		process.port, process.Address = port, port.address
+		process.port, process.Address = port, port.Address
 		if cluster.options.ConfigureProcess != nil {
 			process.options = cluster.options.ConfigureProcess(process)
 		}
@@ -205,7 +211,7 @@ func (cluster *Cluster) Detach() { cluster.releaseResources() }
 func (cluster *Cluster) releaseResources() {
 	for _, process := range cluster.ListProcesses() {
 		if process.port != nil {
-			process.port.release()
+			process.port.Release()
 		}
 	}
 	// Closing the file releases the lock even if it reports an error.

@@ -8,6 +8,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
 
@@ -90,10 +91,13 @@ func (cluster *Cluster) writeConfigs() error {
 	if err := os.MkdirAll(cluster.getPath(logDirectoryName), privateDirectoryMode); err != nil {
 		return err
 	}
+	if err := provision.CreateArchiveKey(cluster.Directory); err != nil {
+		return err
+	}
 	writer := cluster.newWriter()
 	for _, process := range cluster.ListProcesses() {
 		if err := writer.WriteConfig(
-			cluster.Directory, process.Name, process.Principal, cluster.newProcessConfig(process), loopbackHost, "localhost",
+			cluster.Directory, process.Name, process.Principal, cluster.newProcessConfig(process), loopback.Host, "localhost",
 		); err != nil {
 			return err
 		}
@@ -119,6 +123,7 @@ func (cluster *Cluster) newProcessConfig(process *Process) config.File {
 	case identity.RoleLedger:
 		nodeID, _ := process.Principal.GetLedgerNodeID()
 		file.Ledger = cluster.Topology.newLedgerTable(nodeID, cluster.ListLedgerAddresses())
+		file.Ledger.Archive = process.archive
 		file.Ledger.RestoreID = config.ReadRestoreID(cluster.GetConfigPath(process.Name))
 	case identity.RoleAggregator:
 		file.Aggregator = &config.Aggregator{TrusteeAddresses: map[string][]string{}}

@@ -16,6 +16,8 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
 
@@ -71,7 +73,10 @@ type Process struct {
 	binaryPath string
 	isDetached bool
 	options    ProcessOptions
-	port       *portReservation
+	port       *loopback.Reservation
+	// archive is set for a ledger node. Its configuration has that table unless adaptedBinaryPath is of an earlier release.
+	archive           *config.Archive
+	adaptedBinaryPath string
 
 	mutex sync.Mutex // guards the fields below, and those of run
 	// run is nil while the process is not running.
@@ -110,6 +115,9 @@ func (process *Process) initializeLedger(ctx context.Context) error {
 	if err := errors.Join(os.RemoveAll(process.DataDirectory), os.RemoveAll(process.ConfigPath+ledgeridentity.MarkerSuffix)); err != nil {
 		return err
 	}
+	if err := process.adaptConfigToBinary(); err != nil {
+		return err
+	}
 	command := exec.CommandContext(ctx, process.binaryPath, "ledger", "init", "--config", process.ConfigPath)
 	command.Env = append(os.Environ(), process.options.Environment...)
 	command.SysProcAttr = newProcessAttributes(false)
@@ -129,6 +137,9 @@ func (process *Process) Start() error {
 	if process.run != nil {
 		return fmt.Errorf("start %s: already running with PID %d", process.Name, process.run.handle.Pid)
 	}
+	if err := process.adaptConfigToBinary(); err != nil {
+		return err
+	}
 	logFile, err := os.OpenFile(process.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, privateFileMode)
 	if err != nil {
 		return err
@@ -141,7 +152,7 @@ func (process *Process) Start() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes(process.isDetached)
 
-	process.port.prepareForListener()
+	process.port.PrepareForListener()
 	startResult := make(chan error)
 	go process.superviseCommand(command, startResult)
 	if err := <-startResult; err != nil {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
 
@@ -46,12 +47,12 @@ func StartRelays(options Options, deployment *identity.Deployment, ledgerAddress
 func (cluster *Cluster) startRelay(writer provision.Writer, hospital string, relayCount int) (err error) {
 	name := "relay-" + hospital
 	relay := cluster.newProcess(name, len(cluster.Relays), identity.Principal{Role: identity.RoleRelay, Hospital: hospital, Name: name})
-	if relay.port, err = reservePort(); err != nil {
+	if relay.port, err = loopback.ReservePort(); err != nil {
 		return err
 	}
-	relay.Address, cluster.Relays = relay.port.address, append(cluster.Relays, relay)
+	relay.Address, cluster.Relays = relay.port.Address, append(cluster.Relays, relay)
 	relay.options.Environment = []string{FormatRelayThreadLimit(relayCount)}
-	if err := writer.WriteConfig(cluster.Directory, name, relay.Principal, cluster.newProcessConfig(relay), loopbackHost); err != nil {
+	if err := writer.WriteConfig(cluster.Directory, name, relay.Principal, cluster.newProcessConfig(relay), loopback.Host); err != nil {
 		return err
 	}
 	return relay.Start()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -97,13 +98,13 @@ func TestReservedPortsAreNotAssignedAgain(t *testing.T) {
 	const socketCount = 500
 	isReserved := map[string]bool{}
 	for range socketCount {
-		reservation, err := reservePort()
+		reservation, err := loopback.ReservePort()
 		testutil.RequireErrorText(t, err, "")
-		defer reservation.release()
-		isReserved[reservation.address] = true
+		defer reservation.Release()
+		isReserved[reservation.Address] = true
 	}
 	for range socketCount {
-		listener, err := net.Listen("tcp", loopbackHost+":0")
+		listener, err := net.Listen("tcp", loopback.Host+":0")
 		testutil.RequireErrorText(t, err, "")
 		testutil.RequireErrorText(t, listener.Close(), "")
 		if isReserved[listener.Addr().String()] {

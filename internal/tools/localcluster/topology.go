@@ -12,6 +12,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
 
@@ -81,7 +82,7 @@ func (topology *Topology) completeDefaults() error {
 	// The ports are not reserved yet, and neither validity nor placement depends on them.
 	addresses := make([]string, topology.LedgerNodeCount)
 	for index := range addresses {
-		addresses[index] = fmt.Sprintf("%s:%d", loopbackHost, index+1)
+		addresses[index] = fmt.Sprintf("%s:%d", loopback.Host, index+1)
 	}
 	ledger := topology.newLedgerTable(1, addresses)
 	if err := ledger.Validate(); err != nil {

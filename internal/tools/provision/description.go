@@ -28,6 +28,8 @@ type Description struct {
 	// DataDirectory is the parent of the ledger nodes' data directories, on their machines.
 	DataDirectory string     `toml:"data_directory"`
 	Machines      []Machines `toml:"machines"`
+	// ArchiveLocations are required with Operator, unless every ledger node is on this machine.
+	ArchiveLocations []string `toml:"archive_locations"`
 	// Operator, if set, is an existing manifest with the operator's authority. Init then creates no
 	// authority, and no files for a hospital's roles.
 	Operator *identity.Deployment `toml:"-"`

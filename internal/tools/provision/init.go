@@ -59,6 +59,9 @@ func Init(directory string, description *Description) (*Inventory, error) {
 		return nil, fmt.Errorf("host %s is not a loopback address, and whoever has every party's keys can unmask any client: "+
 			"pass the consortium's --manifest and the operator's --ca-key, or --insecure-test-keys for a test deployment", host)
 	}
+	if err := inventory.completeArchive(directory, description, previous); err != nil {
+		return nil, err
+	}
 	var deployment *identity.Deployment
 	switch {
 	case description.Operator != nil:
@@ -70,6 +73,11 @@ func Init(directory string, description *Description) (*Inventory, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if previous == nil {
+		if err := CreateArchiveKey(directory); err != nil {
+			return nil, err
+		}
 	}
 	previousFiles, dataDirectory := map[string]*config.File{}, cmp.Or(description.DataDirectory, DataDirectoryName)
 	// A new node needs the ID of the newest restore, which the operator has added to the others. IDs sort by time.
@@ -85,7 +93,11 @@ func Init(directory string, description *Description) (*Inventory, error) {
 		if planned.file.Ledger != nil {
 			planned.file.Ledger.RestoreID = restoreID
 		}
-		if err := planned.writeFiles(deployment, previousFiles[planned.getPath()]); err != nil {
+		err := planned.writeFiles(deployment, previousFiles[planned.getPath()])
+		if err == nil && previousFiles[planned.getPath()] == nil {
+			err = planned.copyArchiveKey(directory)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("write the files of %s: %w", planned.name, err)
 		}
 		if planned.file.Ledger != nil && previous == nil && description.Operator == nil {

@@ -65,8 +65,8 @@ func TestInitWritesEachMachineItsOwnValidFiles(t *testing.T) {
 	}
 	keyPaths := testutil.Must(
 		filepath.Glob(filepath.Join(GetMachineDirectory(directory, "ledger-04.south.example"), KeyDirectoryName, "*.key")))
-	if len(keyPaths) != 1 || filepath.Base(keyPaths[0]) != "ledger-4.key" {
-		t.Errorf("a ledger machine has the keys %q, expected only its own", keyPaths)
+	if len(keyPaths) != 2 || filepath.Base(keyPaths[0]) != ArchiveKeyFileName || filepath.Base(keyPaths[1]) != "ledger-4.key" {
+		t.Errorf("a ledger machine has the keys %q, expected only the archive's and its own", keyPaths)
 	}
 	ledger := configs["ledger-1"].Ledger
 	placement := ledger.GetInitialPlacement()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"reflect"
 	"slices"
 
@@ -32,6 +33,8 @@ type Inventory struct {
 	LastNodeID      uint64   `toml:"last_node_id" json:"-"`
 	AggregatorCount int      `toml:"aggregator_count" json:"-"`
 	Servers         []Server `toml:"servers" json:"servers"`
+
+	ArchiveLocations []string `toml:"archive_locations" json:"archive_locations"`
 }
 
 // ListServers returns the servers of one role.
@@ -58,9 +61,13 @@ func (inventory *Inventory) ListRelayAddresses(principal identity.Principal) (ad
 	return addresses
 }
 
+func (server Server) isRemote() bool {
+	return server.Host != "localhost" && !net.ParseIP(server.Host).IsLoopback()
+}
+
 func (inventory *Inventory) findRemoteHost() (host string, found bool) {
 	for _, server := range inventory.Servers {
-		if server.Host != "localhost" && !net.ParseIP(server.Host).IsLoopback() {
+		if server.isRemote() {
 			return server.Host, true
 		}
 	}
@@ -222,6 +229,7 @@ func (inventory *Inventory) newLedgerTable(node Server) *config.Ledger {
 		ShardCount:         inventory.ShardCount,
 		DecisionGroupCount: inventory.DecisionGroupCount,
 		ReplicaCount:       inventory.ReplicaCount,
+		Archive:            &config.Archive{Locations: inventory.ArchiveLocations, KeyPath: filepath.Join(KeyDirectoryName, ArchiveKeyFileName)},
 	}
 	for _, server := range inventory.ListServers(identity.RoleLedger) {
 		ledger.Nodes = append(ledger.Nodes,

@@ -45,8 +45,8 @@ func TestRepeatedInitKeepsKeysAndCertificates(t *testing.T) {
 			t.Errorf("%s has changed", path)
 		}
 	}
-	if _, found := after[movedKeyPath]; found || len(after) != len(before)+4 {
-		t.Errorf("%d key files were added, expected the 4 of the new ledger node and aggregator", len(after)-len(before))
+	if _, found := after[movedKeyPath]; found || len(after) != len(before)+5 {
+		t.Errorf("%d key files were added, expected the 5 of the new ledger node and aggregator", len(after)-len(before))
 	}
 }
 

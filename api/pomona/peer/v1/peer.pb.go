@@ -161,7 +161,9 @@ type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  CallKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=pomona.peer.v1.CallKind" json:"kind,omitempty"`
 	// A marshalled command or query of the group's state machine.
-	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The command belongs to a sampled direct transaction.
+	IsSampled     bool `protobuf:"varint,3,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *Call) GetPayload() []byte {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *Call) GetIsSampled() bool {
+	if x != nil {
+		return x.IsSampled
+	}
+	return false
 }
 
 type ExecuteCallResponse struct {
@@ -261,7 +270,9 @@ type CallResult struct {
 	// ERROR_REASON_UNAVAILABLE means that another node may succeed.
 	Error *v1.Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// With error, or for a forwarded call: the leader that the node knows of, or zero.
-	LeaderNodeId  uint64 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId uint64 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// With error: the leader has refused, so no other node would succeed.
+	IsFinal       bool `protobuf:"varint,4,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +326,13 @@ func (x *CallResult) GetLeaderNodeId() uint64 {
 		return x.LeaderNodeId
 	}
 	return 0
+}
+
+func (x *CallResult) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
 }
 
 // Datagram travels on a replication connection, and can be lost. It is a call, a
@@ -461,8 +479,9 @@ type ListReplicasResponse struct {
 	// The version of the node's binary.
 	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The other servers that have called the node recently.
-	Callers       []*v1.ServerVersion `protobuf:"bytes,5,rep,name=callers,proto3" json:"callers,omitempty"`
-	ShedWork      []*v1.ShedWork      `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
+	Callers       []*v1.ServerVersion   `protobuf:"bytes,5,rep,name=callers,proto3" json:"callers,omitempty"`
+	ShedWork      []*v1.ShedWork        `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
+	Archive       *v1.NodeArchiveStatus `protobuf:"bytes,8,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +554,13 @@ func (x *ListReplicasResponse) GetCallers() []*v1.ServerVersion {
 func (x *ListReplicasResponse) GetShedWork() []*v1.ShedWork {
 	if x != nil {
 		return x.ShedWork
+	}
+	return nil
+}
+
+func (x *ListReplicasResponse) GetArchive() *v1.NodeArchiveStatus {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -1011,24 +1037,27 @@ var File_pomona_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19pomona/peer/v1/peer.proto\x12\x0epomona.peer.v1\x1a\x1dpomona/state/v1/catalog.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/status.proto\"\xda\x01\n" +
+	"\x19pomona/peer/v1/peer.proto\x12\x0epomona.peer.v1\x1a\x1dpomona/state/v1/catalog.proto\x1a\x17pomona/v1/archive.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x16pomona/v1/status.proto\"\xda\x01\n" +
 	"\x12ExecuteCallRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12(\n" +
 	"\x04call\x18\x02 \x01(\v2\x14.pomona.peer.v1.CallR\x04call\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x120\n" +
 	"\x14decision_group_count\x18\x04 \x01(\rR\x12decisionGroupCount\x12\x1b\n" +
-	"\thop_count\x18\x06 \x01(\rR\bhopCountJ\x04\b\x05\x10\x06R\tis_urgent\"N\n" +
+	"\thop_count\x18\x06 \x01(\rR\bhopCountJ\x04\b\x05\x10\x06R\tis_urgent\"m\n" +
 	"\x04Call\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.pomona.peer.v1.CallKindR\x04kind\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"I\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1d\n" +
+	"\n" +
+	"is_sampled\x18\x03 \x01(\bR\tisSampled\"I\n" +
 	"\x13ExecuteCallResponse\x122\n" +
-	"\x06result\x18\x01 \x01(\v2\x1a.pomona.peer.v1.CallResultR\x06result\"t\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.pomona.peer.v1.CallResultR\x06result\"\x8f\x01\n" +
 	"\n" +
 	"CallResult\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12$\n" +
-	"\x0eleader_node_id\x18\x03 \x01(\x04R\fleaderNodeId\"\xb2\x02\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\x04R\fleaderNodeId\x12\x19\n" +
+	"\bis_final\x18\x04 \x01(\bR\aisFinal\"\xb2\x02\n" +
 	"\bDatagram\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12<\n" +
 	"\arequest\x18\x02 \x01(\v2\".pomona.peer.v1.ExecuteCallRequestR\arequest\x12\x1d\n" +
@@ -1038,7 +1067,7 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x10result_too_large\x18\x05 \x01(\bR\x0eresultTooLarge\x12(\n" +
 	"\x10awaited_call_ids\x18\x06 \x03(\x06R\x0eawaitedCallIds\x12(\n" +
 	"\x10unknown_call_ids\x18\a \x03(\x06R\x0eunknownCallIds\"\x15\n" +
-	"\x13ListReplicasRequest\"\xa4\x02\n" +
+	"\x13ListReplicasRequest\"\xdc\x02\n" +
 	"\x14ListReplicasResponse\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.pomona.peer.v1.ReplicaR\breplicas\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1046,7 +1075,8 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x14decision_group_count\x18\x03 \x01(\rR\x12decisionGroupCount\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x122\n" +
 	"\acallers\x18\x05 \x03(\v2\x18.pomona.v1.ServerVersionR\acallers\x120\n" +
-	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWorkJ\x04\b\a\x10\b\"V\n" +
+	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x126\n" +
+	"\aarchive\x18\b \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"V\n" +
 	"\aReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.pomona.v1.ReplicaStatusR\x06status\"H\n" +
@@ -1123,9 +1153,10 @@ var file_pomona_peer_v1_peer_proto_goTypes = []any{
 	(*v1.Error)(nil),                 // 17: pomona.v1.Error
 	(*v1.ServerVersion)(nil),         // 18: pomona.v1.ServerVersion
 	(*v1.ShedWork)(nil),              // 19: pomona.v1.ShedWork
-	(*v1.ReplicaStatus)(nil),         // 20: pomona.v1.ReplicaStatus
-	(*v1.Policy)(nil),                // 21: pomona.v1.Policy
-	(*v11.Placement)(nil),            // 22: pomona.state.v1.Placement
+	(*v1.NodeArchiveStatus)(nil),     // 20: pomona.v1.NodeArchiveStatus
+	(*v1.ReplicaStatus)(nil),         // 21: pomona.v1.ReplicaStatus
+	(*v1.Policy)(nil),                // 22: pomona.v1.Policy
+	(*v11.Placement)(nil),            // 23: pomona.state.v1.Placement
 }
 var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: pomona.peer.v1.ExecuteCallRequest.call:type_name -> pomona.peer.v1.Call
@@ -1137,29 +1168,30 @@ var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	8,  // 6: pomona.peer.v1.ListReplicasResponse.replicas:type_name -> pomona.peer.v1.Replica
 	18, // 7: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
 	19, // 8: pomona.peer.v1.ListReplicasResponse.shed_work:type_name -> pomona.v1.ShedWork
-	20, // 9: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
-	21, // 10: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
-	21, // 11: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
-	22, // 12: pomona.peer.v1.WatchCatalogRequest.placement:type_name -> pomona.state.v1.Placement
-	22, // 13: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
-	21, // 14: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
-	1,  // 15: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
-	6,  // 16: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
-	9,  // 17: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
-	15, // 18: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
-	11, // 19: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
-	13, // 20: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
-	3,  // 21: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
-	7,  // 22: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
-	10, // 23: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
-	16, // 24: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
-	12, // 25: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
-	14, // 26: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 9: pomona.peer.v1.ListReplicasResponse.archive:type_name -> pomona.v1.NodeArchiveStatus
+	21, // 10: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
+	22, // 11: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
+	22, // 12: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
+	23, // 13: pomona.peer.v1.WatchCatalogRequest.placement:type_name -> pomona.state.v1.Placement
+	23, // 14: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
+	22, // 15: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
+	1,  // 16: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
+	6,  // 17: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
+	9,  // 18: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
+	15, // 19: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
+	11, // 20: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
+	13, // 21: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
+	3,  // 22: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
+	7,  // 23: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
+	10, // 24: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
+	16, // 25: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
+	12, // 26: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
+	14, // 27: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_pomona_peer_v1_peer_proto_init() }

@@ -38,6 +38,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_RecordMerge
 	//	*CatalogCommand_ConfirmMerge
 	//	*CatalogCommand_AdvanceCeilingCursor
+	//	*CatalogCommand_UpdateArchive
 	//	*CatalogCommand_RestoreCatalog
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -189,6 +190,15 @@ func (x *CatalogCommand) GetAdvanceCeilingCursor() *AdvanceCeilingCursor {
 	return nil
 }
 
+func (x *CatalogCommand) GetUpdateArchive() *v1.ArchiveSettings {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_UpdateArchive); ok {
+			return x.UpdateArchive
+		}
+	}
+	return nil
+}
+
 func (x *CatalogCommand) GetRestoreCatalog() *RestoreCatalog {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogCommand_RestoreCatalog); ok {
@@ -253,6 +263,12 @@ type CatalogCommand_AdvanceCeilingCursor struct {
 	AdvanceCeilingCursor *AdvanceCeilingCursor `protobuf:"bytes,52,opt,name=advance_ceiling_cursor,json=advanceCeilingCursor,proto3,oneof"`
 }
 
+type CatalogCommand_UpdateArchive struct {
+	// Stale unless its version follows that of the placement's settings, or it
+	// equals them. The proposer has written it to every location.
+	UpdateArchive *v1.ArchiveSettings `protobuf:"bytes,80,opt,name=update_archive,json=updateArchive,proto3,oneof"`
+}
+
 type CatalogCommand_RestoreCatalog struct {
 	RestoreCatalog *RestoreCatalog `protobuf:"bytes,70,opt,name=restore_catalog,json=restoreCatalog,proto3,oneof"`
 }
@@ -280,6 +296,8 @@ func (*CatalogCommand_RecordMerge) isCatalogCommand_Operation() {}
 func (*CatalogCommand_ConfirmMerge) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_AdvanceCeilingCursor) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_UpdateArchive) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RestoreCatalog) isCatalogCommand_Operation() {}
 
@@ -1275,8 +1293,10 @@ type Placement struct {
 	// The ledger serves only under a manifest that names ledger_id. It is false for
 	// a ledger from before version 4, which also serves under one that names none.
 	RequiresNaming bool `protobuf:"varint,9,opt,name=requires_naming,json=requiresNaming,proto3" json:"requires_naming,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset in an upgraded ledger, until its locations are added.
+	Archive       *v1.ArchiveSettings `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -1370,6 +1390,13 @@ func (x *Placement) GetRequiresNaming() bool {
 		return x.RequiresNaming
 	}
 	return false
+}
+
+func (x *Placement) GetArchive() *v1.ArchiveSettings {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 // RaiseClusterVersion is stale unless the placement is at base_version, whose
@@ -1938,7 +1965,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xc2\a\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x17pomona/v1/archive.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\x87\b\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1953,7 +1980,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\rupdate_policy\x18\x1e \x01(\v2\x1d.pomona.state.v1.UpdatePolicyH\x00R\fupdatePolicy\x12A\n" +
 	"\frecord_merge\x182 \x01(\v2\x1c.pomona.state.v1.RecordMergeH\x00R\vrecordMerge\x12D\n" +
 	"\rconfirm_merge\x183 \x01(\v2\x1d.pomona.state.v1.ConfirmMergeH\x00R\fconfirmMerge\x12]\n" +
-	"\x16advance_ceiling_cursor\x184 \x01(\v2%.pomona.state.v1.AdvanceCeilingCursorH\x00R\x14advanceCeilingCursor\x12J\n" +
+	"\x16advance_ceiling_cursor\x184 \x01(\v2%.pomona.state.v1.AdvanceCeilingCursorH\x00R\x14advanceCeilingCursor\x12C\n" +
+	"\x0eupdate_archive\x18P \x01(\v2\x1a.pomona.v1.ArchiveSettingsH\x00R\rupdateArchive\x12J\n" +
 	"\x0frestore_catalog\x18F \x01(\v2\x1f.pomona.state.v1.RestoreCatalogH\x00R\x0erestoreCatalogB\v\n" +
 	"\toperation\"\xe9\x03\n" +
 	"\fCatalogQuery\x12E\n" +
@@ -2019,7 +2047,7 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x14PlacementCacheRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"\x0e\n" +
-	"\fGetPlacement\"\x83\x03\n" +
+	"\fGetPlacement\"\xb9\x03\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.LedgerNodeR\x05nodes\x127\n" +
@@ -2029,7 +2057,8 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x1b\n" +
 	"\tledger_id\x18\a \x01(\x06R\bledgerId\x12@\n" +
 	"\x10former_addresses\x18\b \x03(\v2\x15.pomona.v1.LedgerNodeR\x0fformerAddresses\x12'\n" +
-	"\x0frequires_naming\x18\t \x01(\bR\x0erequiresNaming\"a\n" +
+	"\x0frequires_naming\x18\t \x01(\bR\x0erequiresNaming\x124\n" +
+	"\aarchive\x18P \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\aarchive\"a\n" +
 	"\x13RaiseClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x9c\x01\n" +
@@ -2103,11 +2132,12 @@ var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*ListUncheckedPersons)(nil),   // 23: pomona.state.v1.ListUncheckedPersons
 	(*GetPerson)(nil),              // 24: pomona.state.v1.GetPerson
 	(*PersonRecord)(nil),           // 25: pomona.state.v1.PersonRecord
-	(*v1.ListPoliciesRequest)(nil), // 26: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 27: pomona.v1.Error
-	(*v1.Policy)(nil),              // 28: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 29: pomona.v1.LedgerNode
-	(*Caller)(nil),                 // 30: pomona.state.v1.Caller
+	(*v1.ArchiveSettings)(nil),     // 26: pomona.v1.ArchiveSettings
+	(*v1.ListPoliciesRequest)(nil), // 27: pomona.v1.ListPoliciesRequest
+	(*v1.Error)(nil),               // 28: pomona.v1.Error
+	(*v1.Policy)(nil),              // 29: pomona.v1.Policy
+	(*v1.LedgerNode)(nil),          // 30: pomona.v1.LedgerNode
+	(*Caller)(nil),                 // 31: pomona.state.v1.Caller
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
@@ -2121,37 +2151,39 @@ var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	19, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
 	20, // 9: pomona.state.v1.CatalogCommand.confirm_merge:type_name -> pomona.state.v1.ConfirmMerge
 	22, // 10: pomona.state.v1.CatalogCommand.advance_ceiling_cursor:type_name -> pomona.state.v1.AdvanceCeilingCursor
-	4,  // 11: pomona.state.v1.CatalogCommand.restore_catalog:type_name -> pomona.state.v1.RestoreCatalog
-	26, // 12: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	13, // 13: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	10, // 14: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
-	24, // 15: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
-	21, // 16: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
-	23, // 17: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
-	27, // 18: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	28, // 19: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	14, // 20: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	25, // 21: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
-	19, // 22: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
-	25, // 23: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
-	6,  // 24: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	28, // 25: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	28, // 26: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
-	29, // 27: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 28: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	14, // 29: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	28, // 30: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	14, // 31: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	29, // 32: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	16, // 33: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	29, // 34: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
-	16, // 35: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	30, // 36: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 11: pomona.state.v1.CatalogCommand.update_archive:type_name -> pomona.v1.ArchiveSettings
+	4,  // 12: pomona.state.v1.CatalogCommand.restore_catalog:type_name -> pomona.state.v1.RestoreCatalog
+	27, // 13: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	13, // 14: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	10, // 15: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
+	24, // 16: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
+	21, // 17: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
+	23, // 18: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
+	28, // 19: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	29, // 20: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	14, // 21: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	25, // 22: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
+	19, // 23: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
+	25, // 24: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
+	6,  // 25: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	29, // 26: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	29, // 27: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
+	30, // 28: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 29: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	14, // 30: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	29, // 31: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	14, // 32: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	30, // 33: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	16, // 34: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	30, // 35: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
+	26, // 36: pomona.state.v1.Placement.archive:type_name -> pomona.v1.ArchiveSettings
+	16, // 37: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	31, // 38: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -2173,6 +2205,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_RecordMerge)(nil),
 		(*CatalogCommand_ConfirmMerge)(nil),
 		(*CatalogCommand_AdvanceCeilingCursor)(nil),
+		(*CatalogCommand_UpdateArchive)(nil),
 		(*CatalogCommand_RestoreCatalog)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{

@@ -46,6 +46,9 @@ const (
 	// LedgerServiceExcuseNodeProcedure is the fully-qualified name of the LedgerService's ExcuseNode
 	// RPC.
 	LedgerServiceExcuseNodeProcedure = "/pomona.v1.LedgerService/ExcuseNode"
+	// LedgerServiceUpdateArchiveProcedure is the fully-qualified name of the LedgerService's
+	// UpdateArchive RPC.
+	LedgerServiceUpdateArchiveProcedure = "/pomona.v1.LedgerService/UpdateArchive"
 	// LedgerServiceGetManifestProcedure is the fully-qualified name of the LedgerService's GetManifest
 	// RPC.
 	LedgerServiceGetManifestProcedure = "/pomona.v1.LedgerService/GetManifest"
@@ -196,6 +199,9 @@ type LedgerServiceClient interface {
 	// Lets replicas recover without a node that is lost and fenced. It needs no
 	// group to have a leader. Operator.
 	ExcuseNode(context.Context, *v1.ExcuseNodeRequest) (*v1.ExcuseNodeResponse, error)
+	// Adds or removes a location of the archive, or sets max_unarchived_share.
+	// Operator.
+	UpdateArchive(context.Context, *v1.UpdateArchiveRequest) (*v1.UpdateArchiveResponse, error)
 	// Returns the node's own manifest, if it is newer than the caller's. Every role.
 	GetManifest(context.Context, *v1.GetManifestRequest) (*v1.GetManifestResponse, error)
 	// Makes a fully signed successor the deployment's manifest. Operator, hospital.
@@ -343,6 +349,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceExcuseNodeProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ExcuseNode")),
+			connect.WithClientOptions(opts...),
+		),
+		updateArchive: connect.NewClient[v1.UpdateArchiveRequest, v1.UpdateArchiveResponse](
+			httpClient,
+			baseURL+LedgerServiceUpdateArchiveProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("UpdateArchive")),
 			connect.WithClientOptions(opts...),
 		),
 		getManifest: connect.NewClient[v1.GetManifestRequest, v1.GetManifestResponse](
@@ -631,6 +643,7 @@ type ledgerServiceClient struct {
 	getReadiness          *connect.Client[v1.GetReadinessRequest, v1.GetReadinessResponse]
 	updateNodes           *connect.Client[v1.UpdateNodesRequest, v1.UpdateNodesResponse]
 	excuseNode            *connect.Client[v1.ExcuseNodeRequest, v1.ExcuseNodeResponse]
+	updateArchive         *connect.Client[v1.UpdateArchiveRequest, v1.UpdateArchiveResponse]
 	getManifest           *connect.Client[v1.GetManifestRequest, v1.GetManifestResponse]
 	publishManifest       *connect.Client[v1.PublishManifestRequest, v1.PublishManifestResponse]
 	createPolicy          *connect.Client[v1.CreatePolicyRequest, v1.CreatePolicyResponse]
@@ -718,6 +731,15 @@ func (c *ledgerServiceClient) UpdateNodes(ctx context.Context, req *v1.UpdateNod
 // ExcuseNode calls pomona.v1.LedgerService.ExcuseNode.
 func (c *ledgerServiceClient) ExcuseNode(ctx context.Context, req *v1.ExcuseNodeRequest) (*v1.ExcuseNodeResponse, error) {
 	response, err := c.excuseNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateArchive calls pomona.v1.LedgerService.UpdateArchive.
+func (c *ledgerServiceClient) UpdateArchive(ctx context.Context, req *v1.UpdateArchiveRequest) (*v1.UpdateArchiveResponse, error) {
+	response, err := c.updateArchive.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1153,6 +1175,9 @@ type LedgerServiceHandler interface {
 	// Lets replicas recover without a node that is lost and fenced. It needs no
 	// group to have a leader. Operator.
 	ExcuseNode(context.Context, *v1.ExcuseNodeRequest) (*v1.ExcuseNodeResponse, error)
+	// Adds or removes a location of the archive, or sets max_unarchived_share.
+	// Operator.
+	UpdateArchive(context.Context, *v1.UpdateArchiveRequest) (*v1.UpdateArchiveResponse, error)
 	// Returns the node's own manifest, if it is newer than the caller's. Every role.
 	GetManifest(context.Context, *v1.GetManifestRequest) (*v1.GetManifestResponse, error)
 	// Makes a fully signed successor the deployment's manifest. Operator, hospital.
@@ -1296,6 +1321,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceExcuseNodeProcedure,
 		svc.ExcuseNode,
 		connect.WithSchema(ledgerServiceMethods.ByName("ExcuseNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceUpdateArchiveHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceUpdateArchiveProcedure,
+		svc.UpdateArchive,
+		connect.WithSchema(ledgerServiceMethods.ByName("UpdateArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetManifestHandler := connect.NewUnaryHandlerSimple(
@@ -1586,6 +1617,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceUpdateNodesHandler.ServeHTTP(w, r)
 		case LedgerServiceExcuseNodeProcedure:
 			ledgerServiceExcuseNodeHandler.ServeHTTP(w, r)
+		case LedgerServiceUpdateArchiveProcedure:
+			ledgerServiceUpdateArchiveHandler.ServeHTTP(w, r)
 		case LedgerServiceGetManifestProcedure:
 			ledgerServiceGetManifestHandler.ServeHTTP(w, r)
 		case LedgerServicePublishManifestProcedure:
@@ -1705,6 +1738,10 @@ func (UnimplementedLedgerServiceHandler) UpdateNodes(context.Context, *v1.Update
 
 func (UnimplementedLedgerServiceHandler) ExcuseNode(context.Context, *v1.ExcuseNodeRequest) (*v1.ExcuseNodeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.ExcuseNode is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) UpdateArchive(context.Context, *v1.UpdateArchiveRequest) (*v1.UpdateArchiveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.UpdateArchive is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetManifest(context.Context, *v1.GetManifestRequest) (*v1.GetManifestResponse, error) {

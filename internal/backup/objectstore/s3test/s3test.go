@@ -14,7 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -39,7 +39,7 @@ func StartServer(t *testing.T) (location string) {
 	addresses := map[string]string{}
 	for _, service := range []string{"master", "volume", "filer", "s3"} {
 		for _, flag := range []string{service + ".port", service + ".port.grpc"} {
-			address, release, err := localcluster.ReserveAddress()
+			address, release, err := loopback.ReserveAddress()
 			testutil.RequireNoError(t, err)
 			t.Cleanup(release)
 			_, port, _ := strings.Cut(address, ":")

@@ -1,4 +1,5 @@
-package localcluster
+// Package loopback reserves loopback ports for servers that run as other processes.
+package loopback
 
 import (
 	"net"
@@ -8,32 +9,34 @@ import (
 	"syscall"
 )
 
-const loopbackHost = "127.0.0.1"
+// Host is the address of every reservation.
+const Host = "127.0.0.1"
 
-// portReservation is a socket that is bound with SO_REUSEADDR and never listens.
+// Reservation is a socket that is bound with SO_REUSEADDR and never listens.
 //
 // Linux assigns such a port to no other socket, neither for bind to port 0 nor as a source port,
 // yet lets a server bind it explicitly and listen. So the port stays ours while its server is down,
 // and connections to it are then refused, as after a real crash. Picking a free port and closing it
 // would race with other clusters; passing a listener to the server would accept connections for a
 // dead process.
-type portReservation struct {
-	address string
+type Reservation struct {
+	Address string
 	socket  *os.File
 }
 
 // ReserveAddress returns a loopback address that a server can listen on, and that no other socket
 // is given until release is called.
 func ReserveAddress() (address string, release func(), err error) {
-	reservation, err := reservePort()
+	reservation, err := ReservePort()
 	if err != nil {
 		return "", nil, err
 	}
-	reservation.prepareForListener()
-	return reservation.address, reservation.release, nil
+	reservation.PrepareForListener()
+	return reservation.Address, reservation.Release, nil
 }
 
-func reservePort() (*portReservation, error) {
+// ReservePort reserves a free port.
+func ReservePort() (*Reservation, error) {
 	// ForkLock keeps a concurrent child from inheriting the descriptor.
 	syscall.ForkLock.RLock()
 	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
@@ -44,13 +47,13 @@ func reservePort() (*portReservation, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("socket", err)
 	}
-	reservation := &portReservation{socket: os.NewFile(uintptr(descriptor), "port reservation")}
+	reservation := &Reservation{socket: os.NewFile(uintptr(descriptor), "port reservation")}
 	port, err := bindFreePort(descriptor)
 	if err != nil {
-		reservation.release()
+		reservation.Release()
 		return nil, err
 	}
-	reservation.address = net.JoinHostPort(loopbackHost, strconv.Itoa(port))
+	reservation.Address = net.JoinHostPort(Host, strconv.Itoa(port))
 	return reservation, nil
 }
 
@@ -58,7 +61,7 @@ func bindFreePort(descriptor int) (int, error) {
 	if err := syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
 		return 0, os.NewSyscallError("setsockopt", err)
 	}
-	if err := syscall.Bind(descriptor, &syscall.SockaddrInet4{Addr: [4]byte(net.ParseIP(loopbackHost).To4())}); err != nil {
+	if err := syscall.Bind(descriptor, &syscall.SockaddrInet4{Addr: [4]byte(net.ParseIP(Host).To4())}); err != nil {
 		return 0, os.NewSyscallError("bind", err)
 	}
 	address, err := syscall.Getsockname(descriptor)
@@ -68,12 +71,12 @@ func bindFreePort(descriptor int) (int, error) {
 	return address.(*syscall.SockaddrInet4).Port, nil
 }
 
-// prepareForListener releases the port on systems that do not let a server share it.
-func (reservation *portReservation) prepareForListener() {
+// PrepareForListener releases the port on systems that do not let a server share it.
+func (reservation *Reservation) PrepareForListener() {
 	if runtime.GOOS != "linux" {
-		reservation.release()
+		reservation.Release()
 	}
 }
 
-// release may be called more than once.
-func (reservation *portReservation) release() { _ = reservation.socket.Close() }
+// Release may be called more than once.
+func (reservation *Reservation) Release() { _ = reservation.socket.Close() }

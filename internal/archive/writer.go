@@ -1,0 +1,201 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// FlushInterval is the longest time between two writes while a location works.
+	FlushInterval = time.Second
+	// minWriteInterval bounds the objects that a node writes while calls wait.
+	minWriteInterval = 10 * time.Millisecond
+	// retryInterval follows the start of a write that every location has failed.
+	retryInterval = 200 * time.Millisecond
+	// secondCopyTimeout is how long a write that one location has waits for another.
+	secondCopyTimeout = 200 * time.Millisecond
+	// stallTimeout is how long a location may leave a write unanswered before it counts as failed.
+	stallTimeout = 5 * time.Second
+	// maxPendingCount bounds the unanswered writes, and so the memory and threads, of a location that hangs.
+	maxPendingCount = 4
+)
+
+// SegmentWriter decides when a node writes a segment, to which locations, and when it counts. It is not safe for
+// concurrent use.
+//
+// A write counts once two locations have it. With one, it counts when each other location has failed, is degraded, or has
+// taken secondCopyTimeout longer and so becomes degraded. A degraded location still receives writes, and is awaited again
+// once it answers in time. Safety never depends on the second copy: a restore fences and reads every location.
+//
+// A write that no location answers is overtaken by a later one with the same entries, and still counts if it succeeds.
+type SegmentWriter struct {
+	// Locations may be replaced between calls.
+	Locations []*LocationState
+
+	undecided     []*Write
+	lastStartTime time.Time
+	hasLastFailed bool
+}
+
+// LocationState is what a [SegmentWriter] knows of a location.
+type LocationState struct {
+	Name string
+
+	isDegraded bool
+	// err is the result of the latest write that has ended.
+	err     error
+	pending []*Write
+	// missTime is the start of the oldest write that the location lacks, and that no running backfill covers.
+	// backfillMissTime is the same for those that it does cover.
+	missTime, backfillMissTime time.Time
+}
+
+// Write is one segment, or only a check of the markers and the fence, on its way to several locations.
+type Write struct {
+	// Targets are the locations that must be attempted, and reported to [SegmentWriter.FinishAttempt].
+	Targets []*LocationState
+
+	hasSegment                  bool
+	startTime, firstSuccessTime time.Time
+	successCount                int
+}
+
+// GetNextStartTime returns when the next write is due. isUrgent says that a call waits.
+func (writer *SegmentWriter) GetNextStartTime(isUrgent bool) time.Time {
+	isAwaited := func(write *Write) bool { return write.startTime.Equal(writer.lastStartTime) }
+	switch {
+	case slices.ContainsFunc(writer.undecided, isAwaited), !isUrgent && !writer.hasLastFailed:
+		return writer.lastStartTime.Add(FlushInterval)
+	case writer.hasLastFailed:
+		return writer.lastStartTime.Add(retryInterval)
+	}
+	return writer.lastStartTime.Add(minWriteInterval)
+}
+
+// StartWrite begins a write.
+func (writer *SegmentWriter) StartWrite(hasSegment bool, now time.Time) *Write {
+	write := &Write{hasSegment: hasSegment, startTime: now}
+	for _, location := range writer.Locations {
+		if len(location.pending) < maxPendingCount {
+			write.Targets, location.pending = append(write.Targets, location), append(location.pending, write)
+		} else if hasSegment {
+			location.RecordMiss(now)
+		}
+	}
+	writer.undecided, writer.lastStartTime = append(writer.undecided, write), now
+	return write
+}
+
+// FinishAttempt records the result of one of write's targets.
+func (writer *SegmentWriter) FinishAttempt(write *Write, location *LocationState, err error, now time.Time) {
+	location.pending = slices.DeleteFunc(location.pending, func(other *Write) bool { return other == write })
+	if location.err = err; err != nil {
+		if location.isDegraded = true; write.hasSegment {
+			location.RecordMiss(write.startTime)
+		}
+		return
+	}
+	if write.successCount++; write.successCount == 1 {
+		write.firstSuccessTime = now
+	}
+	location.isDegraded = now.Sub(write.firstSuccessTime) >= secondCopyTimeout
+}
+
+// TakeDecided removes and returns the writes that have counted, and those that never will.
+func (writer *SegmentWriter) TakeDecided(now time.Time) (counted, failed []*Write) {
+	writer.undecided = slices.DeleteFunc(writer.undecided, func(write *Write) bool {
+		isPending, isAwaited := false, false
+		for _, location := range write.Targets {
+			if slices.Contains(location.pending, write) {
+				isLate := write.successCount == 1 && now.Sub(write.firstSuccessTime) >= secondCopyTimeout
+				location.isDegraded = location.isDegraded || isLate
+				isPending, isAwaited = true, isAwaited || !location.isDegraded
+			}
+		}
+		switch {
+		case write.successCount >= 2, write.successCount == 1 && !isAwaited:
+			counted, writer.hasLastFailed = append(counted, write), false
+		case write.successCount == 0 && !isPending:
+			failed, writer.hasLastFailed = append(failed, write), true
+		default:
+			return false
+		}
+		return true
+	})
+	return counted, failed
+}
+
+// GetNextDecisionTime returns when [SegmentWriter.TakeDecided] must be called even if no attempt ends.
+func (writer *SegmentWriter) GetNextDecisionTime() (decisionTime time.Time, found bool) {
+	for _, write := range writer.undecided {
+		if timeout := write.firstSuccessTime.Add(secondCopyTimeout); write.successCount > 0 && (!found || timeout.Before(decisionTime)) {
+			decisionTime, found = timeout, true
+		}
+	}
+	return decisionTime, found
+}
+
+// GetFailure returns each location's failure if all have one, and otherwise nil.
+func (writer *SegmentWriter) GetFailure(now time.Time) error {
+	var failures []error
+	for _, location := range writer.Locations {
+		failure := location.GetFailure(now)
+		if failure == nil {
+			return nil
+		}
+		failures = append(failures, failure)
+	}
+	return errors.Join(failures...)
+}
+
+// GetFailure returns nil if the location works.
+func (location *LocationState) GetFailure(now time.Time) error {
+	if location.err == nil && len(location.pending) > 0 && now.Sub(location.pending[0].startTime) >= stallTimeout {
+		return fmt.Errorf("archive location %s: a write has had no answer for more than %v", location.Name, stallTimeout)
+	}
+	return location.err
+}
+
+// HasFailed reports whether the latest write that has ended was a failure.
+func (location *LocationState) HasFailed() bool { return location.err != nil }
+
+// GetLag returns the age of the oldest segment that the location lacks, or zero.
+func (location *LocationState) GetLag(now time.Time) (lag time.Duration) {
+	for _, missTime := range []time.Time{location.missTime, location.backfillMissTime} {
+		if !missTime.IsZero() {
+			lag = max(lag, now.Sub(missTime))
+		}
+	}
+	if position := slices.IndexFunc(location.pending, func(write *Write) bool { return write.hasSegment }); position >= 0 {
+		lag = max(lag, now.Sub(location.pending[position].startTime))
+	}
+	return lag
+}
+
+// RecordMiss records that the location lacks an object that was written at writeTime.
+func (location *LocationState) RecordMiss(writeTime time.Time) {
+	if location.missTime.IsZero() || writeTime.Before(location.missTime) {
+		location.missTime = writeTime
+	}
+}
+
+// StartBackfill reports whether the location lacks an object. [LocationState.FinishBackfill] must follow in either case.
+func (location *LocationState) StartBackfill() (isNeeded bool) {
+	location.missTime, location.backfillMissTime = time.Time{}, location.missTime
+	return !location.backfillMissTime.IsZero()
+}
+
+// FinishBackfill ends a backfill. isComplete says that it has copied all that the location lacked at its start.
+func (location *LocationState) FinishBackfill(isComplete bool) {
+	if !isComplete && !location.backfillMissTime.IsZero() {
+		location.RecordMiss(location.backfillMissTime)
+	}
+	location.backfillMissTime = time.Time{}
+}
+
+// HasTarget reports whether location is among the write's targets.
+func (write *Write) HasTarget(location *LocationState) bool {
+	return slices.Contains(write.Targets, location)
+}

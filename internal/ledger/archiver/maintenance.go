@@ -1,0 +1,71 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+)
+
+const (
+	// passesPerSnapshot is how often the catalog's leader prunes and compares the locations in one snapshot interval.
+	passesPerSnapshot = 10
+	// Maintenance takes at most 1/maintenancePauseFactor of the time, however long the listings are.
+	maintenancePauseFactor = 10
+)
+
+// runMaintenance copies to each location the segments of this node that it has missed. The catalog's leader copies every
+// object instead, also periodically, because a node that has restarted does not know what it missed. It also prunes.
+func (archiver *Archiver) runMaintenance(ctx context.Context) {
+	catalog, passInterval := archiver.groups[sharding.Catalog], archiver.configuration.Ledger.Archive.GetSnapshotInterval()/passesPerSnapshot
+	passTime := time.Now()
+	for pause := archive.FlushInterval; sleep(ctx, pause, nil); {
+		catalog.mutex.Lock()
+		leadsCatalog, startTime := catalog.isLeading, time.Now()
+		catalog.mutex.Unlock()
+		isFullPass := leadsCatalog && startTime.Sub(passTime) >= passInterval
+		locations, working, areAll := archiver.listWorkingLocations()
+		errs := make([]error, len(locations))
+		if isFullPass {
+			// Pruning comes first, so that the backfill copies nothing obsolete.
+			for index, location := range locations {
+				if errs[index] = archiver.checkLocation(ctx, location, working.Locations[index]); errs[index] == nil {
+					errs[index] = working.PruneLocation(ctx, working.Locations[index], archiver.groupIDs)
+				}
+			}
+			passTime = time.Now()
+		}
+		for index, location := range locations {
+			archiver.mutex.Lock()
+			isNeeded := location.state.StartBackfill()
+			archiver.mutex.Unlock()
+			var err error
+			if isNeeded || isFullPass {
+				err = archiver.backfillLocation(ctx, working, index, leadsCatalog)
+			}
+			archiver.mutex.Lock()
+			// A location that does not work may have the only copy. A damaged object is reported, and cannot be copied.
+			location.state.FinishBackfill(areAll && (err == nil || errors.Is(err, repository.ErrCorrupt)))
+			if isNeeded || isFullPass || !leadsCatalog {
+				location.maintenanceErr = errors.Join(errs[index], err)
+			}
+			archiver.mutex.Unlock()
+		}
+		pause = max(archive.FlushInterval, min(maintenancePauseFactor*time.Since(startTime), passInterval))
+	}
+}
+
+func (archiver *Archiver) backfillLocation(ctx context.Context, working archive.Archive, targetIndex int, copiesAll bool) error {
+	target := working.Locations[targetIndex]
+	switch working.Locations = slices.Delete(slices.Clone(working.Locations), targetIndex, targetIndex+1); {
+	case len(working.Locations) == 0:
+		return nil
+	case copiesAll:
+		return working.Backfill(ctx, target, archiver.groupIDs)
+	}
+	return working.BackfillSegments(ctx, target, archiver.writerID)
+}

@@ -1,0 +1,268 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+)
+
+const (
+	// A segment ends with the entry that takes it to maxSegmentBytes.
+	maxSegmentBytes = 16 << 20
+	// markInterval separates two marks of a group. It is below the flush interval, so that a periodic write is never too early.
+	markInterval = archive.FlushInterval * 9 / 10
+	// writeTimeout bounds one attempt at a location that its context can cancel.
+	writeTimeout = 30 * time.Second
+	// stopTimeout bounds the wait for attempts when the node stops.
+	stopTimeout = time.Second
+)
+
+// countedRun is what a group's gate learns when a segment counts.
+type countedRun struct {
+	group                                *group
+	previousIndex, lastIndex, billionths uint64
+}
+
+// segmentLoop belongs to the goroutine of [Archiver.writeSegments].
+type segmentLoop struct {
+	*Archiver
+	sequence    uint64
+	runsByWrite map[*archive.Write][]countedRun
+	// hasWritten has the groups of which any segment has had entries.
+	hasWritten map[sharding.GroupID]bool
+	// isBehind is set if the latest segment was full.
+	isBehind bool
+	attempts sync.WaitGroup
+}
+
+func (archiver *Archiver) writeSegments(ctx context.Context) {
+	loop := &segmentLoop{Archiver: archiver, runsByWrite: map[*archive.Write][]countedRun{}, hasWritten: map[sharding.GroupID]bool{}}
+	var settings *pomonav1.ArchiveSettings
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		current, placementChanged := archiver.placements.WatchPlacement()
+		isChanged := current.Archive.GetVersion() != settings.GetVersion()
+		if settings = current.Archive; isChanged {
+			archiver.adoptSettings(settings)
+		}
+		loop.countWrites()
+		isUrgent := loop.expireWaiters() || loop.isBehind
+		wakeTime, isDue := loop.planWrite(isUrgent)
+		if isDue || isChanged {
+			loop.startWrite(ctx, settings)
+			continue
+		}
+		timer.Reset(time.Until(wakeTime))
+		select {
+		case <-timer.C:
+		case <-archiver.wakeups:
+		case <-placementChanged:
+		case <-ctx.Done():
+		}
+	}
+	stopped := make(chan struct{})
+	go func() {
+		loop.attempts.Wait()
+		close(stopped)
+	}()
+	sleep(context.Background(), stopTimeout, stopped)
+}
+
+// planWrite returns whether a write is due, and otherwise when to look again.
+func (loop *segmentLoop) planWrite(isUrgent bool) (wakeTime time.Time, isDue bool) {
+	loop.mutex.Lock()
+	defer loop.mutex.Unlock()
+	wakeTime = loop.writer.GetNextStartTime(isUrgent)
+	isDue = !time.Now().Before(wakeTime)
+	if decisionTime, found := loop.writer.GetNextDecisionTime(); found && decisionTime.Before(wakeTime) {
+		wakeTime = decisionTime
+	}
+	return wakeTime, isDue
+}
+
+// countWrites releases the results that the counted writes cover, and publishes whether any location works.
+func (loop *segmentLoop) countWrites() {
+	loop.mutex.Lock()
+	now := time.Now()
+	counted, failed := loop.writer.TakeDecided(now)
+	outage := loop.findOutageLocked(now)
+	for _, location := range loop.locations {
+		if failure := location.state.GetFailure(now); failure != nil && !location.hasLoggedFailure {
+			loop.logger.Error("an archive location has failed", "location", location.Name, "error", failure)
+			location.hasLoggedFailure = true
+		} else if failure == nil && location.hasLoggedFailure {
+			loop.logger.Info("an archive location works again", "location", location.Name)
+			location.hasLoggedFailure = false
+		}
+	}
+	loop.mutex.Unlock()
+	if outage == nil {
+		loop.outage.Store(nil)
+	} else {
+		loop.outage.Store(&outage)
+	}
+	for _, write := range failed {
+		delete(loop.runsByWrite, write)
+	}
+	for _, write := range counted {
+		for _, run := range loop.runsByWrite[write] {
+			loop.updateGate(run.group, func() { run.group.gate.CountRun(run.previousIndex, run.lastIndex, run.billionths) })
+			loop.proposeMark(run.group)
+		}
+		delete(loop.runsByWrite, write)
+	}
+}
+
+// proposeMark tells the other replicas how far the archive has come, unless they know or were told recently.
+func (archiver *Archiver) proposeMark(group *group) {
+	mark, _ := archiver.lockGate(group)
+	index, now := group.gate.GetRestorableIndex(), time.Now()
+	isDue := group.isLeading && index > mark.CoveredIndex && now.Sub(group.markTime) >= markInterval
+	if isDue {
+		group.markTime = now
+	}
+	group.mutex.Unlock()
+	if isDue {
+		archiver.host.StartArchiveMark(uint32(group.id), index)
+	}
+}
+
+// expireWaiters fails the results that cannot be archived in time, and reports whether any group is urgent.
+func (loop *segmentLoop) expireWaiters() (isUrgent bool) {
+	latestStartTime, outage := time.Now(), loop.outage.Load()
+	if outage == nil {
+		latestStartTime = latestStartTime.Add(-maxWaitDuration)
+	}
+	for _, group := range loop.groups {
+		var expired []heldResult
+		var needsSnapshot bool
+		loop.updateGate(group, func() {
+			if loop.isRequiredLocked(group) {
+				expired = group.gate.TakeExpired(latestStartTime)
+			}
+			group.isUrgent = group.gate.IsUrgent()
+			isUrgent, needsSnapshot = isUrgent || group.isUrgent, group.gate.NeedsSnapshot()
+		})
+		for _, held := range expired {
+			switch {
+			case outage != nil:
+				held.done(nil, newUnarchivedError(*outage))
+			case loop.getSettings().GetVersion() == 0:
+				held.done(nil, newUnarchivedError(errors.New("the catalog's leader has not added its locations: see 'pomona status'")))
+			case needsSnapshot:
+				held.done(nil, newUnarchivedError(fmt.Errorf("a snapshot of %s must be completed first", group.id)))
+			default:
+				held.done(nil, newUnarchivedError(fmt.Errorf("no write has counted for %v", maxWaitDuration)))
+			}
+		}
+	}
+	return isUrgent
+}
+
+// startWrite writes a segment, or only checks the locations if no group has a new entry.
+func (loop *segmentLoop) startWrite(ctx context.Context, settings *pomonav1.ArchiveSettings) {
+	segment := archive.Segment{TimeUnixMs: time.Now().UnixMilli(), MaxUnarchivedBillionths: settings.GetMaxUnarchivedBillionths()}
+	var runs []countedRun
+	if loop.isBehind = false; len(settings.GetLocations()) > 0 {
+		runs = loop.readRuns(ctx, &segment)
+	}
+	var sealed *archive.SealedSegment
+	var sealErr error
+	if len(runs) > 0 {
+		loop.sequence++
+		sealed = new(archive.SealedSegment)
+		*sealed, sealErr = loop.epoch.SealSegment(archive.FormatSegmentName(segment.TimeUnixMs, loop.writerID, loop.sequence), segment)
+	}
+	loop.mutex.Lock()
+	defer loop.mutex.Unlock()
+	write := loop.writer.StartWrite(sealed != nil, time.Now())
+	loop.runsByWrite[write] = runs
+	for _, location := range loop.locations {
+		if !write.HasTarget(&location.state) {
+			continue
+		}
+		// A location that is not known to be right gets no object, which could fill the disk under an absent mount.
+		needsCheck := sealed == nil || location.state.HasFailed() || !location.hasCheckedKey.Load()
+		loop.attempts.Go(func() {
+			err := sealErr
+			if err == nil {
+				err = loop.attemptWrite(ctx, location, sealed, needsCheck)
+			}
+			loop.mutex.Lock()
+			loop.writer.FinishAttempt(write, &location.state, err, time.Now())
+			loop.mutex.Unlock()
+			notify(loop.wakeups)
+		})
+	}
+}
+
+func (archiver *Archiver) attemptWrite(ctx context.Context, location *location, sealed *archive.SealedSegment, needsCheck bool) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	if needsCheck {
+		if err := archiver.checkLocation(ctx, location, location.Location); err != nil || sealed == nil {
+			return err
+		}
+	}
+	return archiver.stopIfFenced(location.WriteSegment(ctx, archiver.epoch.Epoch, location.id, *sealed))
+}
+
+// readRuns adds the new entries of every group to segment, and returns the runs that have any.
+func (loop *segmentLoop) readRuns(ctx context.Context, segment *archive.Segment) (runs []countedRun) {
+	remainingBytes := maxSegmentBytes
+	// A random first group keeps a full segment from always leaving out the same ones.
+	for offset, first := 0, rand.IntN(len(loop.groupIDs)); offset < len(loop.groupIDs); offset++ {
+		group := loop.groups[sharding.GroupID(loop.groupIDs[(first+offset)%len(loop.groupIDs)])]
+		run := loop.readRun(ctx, group, segment.MaxUnarchivedBillionths, &remainingBytes)
+		if len(run.Entries) > 0 {
+			runs, loop.hasWritten[group.id] = append(runs, countedRun{group, run.PreviousIndex, run.GetLastIndex(), segment.MaxUnarchivedBillionths}), true
+		} else {
+			loop.proposeMark(group)
+		}
+		if loop.hasWritten[group.id] {
+			segment.Runs = append(segment.Runs, run)
+		}
+	}
+	loop.isBehind = remainingBytes <= 0
+	return runs
+}
+
+// readRun reads all new entries of a group that this node leads. A former leader reads only those that its results await.
+func (loop *segmentLoop) readRun(ctx context.Context, group *group, billionths uint64, remainingBytes *int) archive.Run {
+	appliedIndex := loop.host.GetAppliedIndex(uint32(group.id))
+	loop.lockGate(group)
+	group.gate.StartRun(billionths)
+	run := archive.Run{GroupID: uint32(group.id), RestorableIndex: group.gate.GetRestorableIndex(), PreviousIndex: group.gate.GetWrittenIndex()}
+	isLeading, awaitedIndex := group.isLeading, group.gate.GetAwaitedIndex()
+	group.mutex.Unlock()
+	if hasEntries := awaitedIndex > run.PreviousIndex || isLeading && appliedIndex > run.PreviousIndex; !hasEntries || *remainingBytes <= 0 {
+		return run
+	}
+	isDecisionGroup := group.id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION
+	// After an error the replica has stopped, and the entries that were read are committed all the same.
+	appliedIndex, isDropped, _ := loop.host.ReadLog(ctx, run.GroupID, run.PreviousIndex, func(commands [][]byte) bool {
+		archived := make([][]byte, len(commands))
+		for index, command := range commands {
+			if archived[index] = command; isDecisionGroup {
+				archived[index], _ = decision.OmitLargeValues(command)
+			}
+			*remainingBytes -= len(archived[index])
+		}
+		run.Entries = append(run.Entries, archived)
+		return *remainingBytes > 0 && (isLeading || run.GetLastIndex() < awaitedIndex)
+	})
+	if isDropped && len(run.Entries) == 0 {
+		loop.updateGate(group, func() { group.gate.SkipEntries(appliedIndex) })
+		notify(group.snapshotWakeups)
+	}
+	return run
+}

@@ -1,0 +1,166 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/replication"
+)
+
+const (
+	// retryInterval separates two looks at a condition that no wakeup reports.
+	retryInterval = 50 * time.Millisecond
+	// failureDelay follows a failed step of the background work.
+	failureDelay = time.Second
+	// A group spends at most 1/snapshotPauseFactor of its time on periodic snapshots, however large it grows.
+	snapshotPauseFactor = 20
+)
+
+var errNoLocation = errors.New("no archive location works")
+
+// snapshotSchedule is one leader's knowledge of its group's snapshots.
+type snapshotSchedule struct {
+	hasListed bool
+	// parent is the newest snapshot, or nil.
+	parent  *statev1.ArchiveSnapshot
+	dueTime time.Time
+}
+
+// takeSnapshots takes one when the gate needs it, after the removal of a location, and periodically.
+func (archiver *Archiver) takeSnapshots(ctx context.Context, group *group) {
+	var schedule snapshotSchedule
+	for delay := time.Duration(0); sleep(ctx, delay, group.snapshotWakeups); {
+		switch err := archiver.takeDueSnapshot(ctx, group, &schedule); {
+		case errors.Is(err, errNoLocation) && archiver.outage.Load() == nil:
+			delay = retryInterval
+		case err != nil && ctx.Err() == nil && !errors.Is(err, errNoLocation):
+			archiver.logger.Warn("a snapshot has failed, and will be repeated", "group", group.id, "error", flattenError(err))
+			fallthrough
+		default:
+			delay = failureDelay
+		}
+	}
+}
+
+func (archiver *Archiver) takeDueSnapshot(ctx context.Context, group *group, schedule *snapshotSchedule) error {
+	if !schedule.hasListed {
+		if err := archiver.findParent(ctx, group, schedule); err != nil {
+			return err
+		}
+	}
+	isUrgent := false
+	archiver.updateGate(group, func() {
+		group.isOutdated = schedule.parent.GetSettingsVersion() < archiver.getSettings().GetRemovalVersion()
+		isUrgent = group.gate.NeedsSnapshot() || group.isOutdated || schedule.parent == nil
+	})
+	if !isUrgent {
+		if time.Now().Before(schedule.dueTime) || archiver.host.GetAppliedIndex(uint32(group.id)) <= schedule.parent.Index {
+			return nil
+		}
+		select {
+		case archiver.snapshotSlot <- struct{}{}:
+			defer func() { <-archiver.snapshotSlot }()
+		case <-group.snapshotWakeups:
+			notify(group.snapshotWakeups)
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	startTime := time.Now()
+	snapshot, err := archiver.writeSnapshot(ctx, group, schedule.parent)
+	if err != nil {
+		return err
+	}
+	pause := max(archiver.configuration.Ledger.Archive.GetSnapshotInterval(), snapshotPauseFactor*time.Since(startTime))
+	schedule.parent, schedule.dueTime = snapshot, startTime.Add(pause)
+	archiver.updateGate(group, func() { group.gate.RecordRestorable(snapshot.Index, 0) })
+	archiver.proposeMark(group)
+	notify(group.snapshotWakeups)
+	return nil
+}
+
+// findParent reads the group's newest snapshot, which a predecessor or a restore has written.
+func (archiver *Archiver) findParent(ctx context.Context, group *group, schedule *snapshotSchedule) error {
+	locations, working, _ := archiver.listWorkingLocations()
+	if len(locations) == 0 {
+		return errNoLocation
+	}
+	namesByGroup, err := working.ListSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	if names := namesByGroup[uint32(group.id)]; len(names) > 0 {
+		// A damaged snapshot is replaced at once.
+		if snapshot, err := working.ReadSnapshot(ctx, names[0]); err == nil {
+			schedule.parent = snapshot
+		} else if !repository.IsDamage(err) {
+			return err
+		}
+	}
+	if parent := schedule.parent; parent != nil {
+		// The snapshot counts only if it has preceded every fence.
+		for index, location := range locations {
+			if err := archiver.checkLocation(ctx, location, working.Locations[index]); err != nil {
+				return err
+			}
+		}
+		interval := archiver.configuration.Ledger.Archive.GetSnapshotInterval()
+		schedule.dueTime = time.Now().Add(interval - max(time.Since(time.UnixMilli(parent.TimeUnixMs)), 0))
+		archiver.updateGate(group, func() { group.gate.RecordRestorable(parent.Index, 0) })
+	}
+	schedule.hasListed = true
+	return nil
+}
+
+// writeSnapshot returns a snapshot that counts in at least one location.
+func (archiver *Archiver) writeSnapshot(ctx context.Context, group *group, parent *statev1.ArchiveSnapshot) (*statev1.ArchiveSnapshot, error) {
+	settings := archiver.getSettings()
+	locations, working, _ := archiver.listWorkingLocations()
+	locations = slices.DeleteFunc(locations, func(location *location) bool {
+		// The segment writer may not have adopted a removal yet.
+		return archive.FindLocation(settings, location.Name).GetId() != location.id
+	})
+	if len(locations) == 0 || len(locations) != len(working.Locations) {
+		return nil, errNoLocation
+	}
+	snapshot := &statev1.ArchiveSnapshot{
+		Group: &statev1.GroupBackup{GroupId: uint32(group.id)}, TimeUnixMs: time.Now().UnixMilli(), SettingsVersion: settings.Version,
+	}
+	var completed []archive.Location
+	err := archiver.host.RunExport(ctx, uint32(group.id), func(index uint64, scan func(func([]replication.Pair) error) error) (err error) {
+		archiver.updateGate(group, func() {
+			snapshot.Index, snapshot.MaxUnarchivedBillionths = index, max(settings.MaxUnarchivedBillionths, group.gate.GetBillionths())
+		})
+		completed, err = working.WriteSnapshot(ctx, snapshot, parent, func(addPair repository.AddPairFunc) error {
+			return scan(func(page []replication.Pair) error {
+				for _, pair := range page {
+					if err := addPair(&statev1.KeyValuePair{Key: pair.Key, Value: pair.Value}); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		})
+		return err
+	})
+	isCounted := false
+	for index, location := range locations {
+		if !slices.ContainsFunc(completed, func(other archive.Location) bool { return other.Name == location.Name }) {
+			continue
+		}
+		checkErr := archiver.checkLocation(ctx, location, working.Locations[index])
+		isCounted, err = isCounted || checkErr == nil, errors.Join(err, checkErr)
+	}
+	if !isCounted {
+		return nil, err
+	} else if err != nil {
+		archiver.logger.Warn("a location lacks a snapshot until its backfill", "group", group.id, "error", flattenError(err))
+	}
+	return snapshot, nil
+}

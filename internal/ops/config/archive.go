@@ -1,0 +1,67 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// MaxArchiveLocationCount bounds the locations of the archive.
+	MaxArchiveLocationCount = 8
+	maxArchiveLocationBytes = 1024
+
+	defaultSnapshotIntervalS = 600
+	maxSnapshotIntervalS     = 24 * 3600
+)
+
+// Archive holds a ledger node's settings for the archive.
+type Archive struct {
+	// Locations are directories that all ledger nodes share, or s3://BUCKET/PREFIX. A ledger adds them at its first start
+	// with this version, or after a restore. From then on the catalog's list applies.
+	Locations []string `toml:"locations"`
+	KeyPath   string   `toml:"key_file"`
+	// SnapshotIntervalS is optional; use GetSnapshotInterval.
+	SnapshotIntervalS int `toml:"snapshot_interval_s,omitempty"`
+}
+
+// GetSnapshotInterval returns the least time between two periodic snapshots of a group.
+func (archive *Archive) GetSnapshotInterval() time.Duration {
+	return time.Duration(cmp.Or(archive.SnapshotIntervalS, defaultSnapshotIntervalS)) * time.Second
+}
+
+// ValidateArchiveLocations checks the form of a list of locations. Its errors call the list key.
+func ValidateArchiveLocations(key string, locations []string) error {
+	if len(locations) < 1 || len(locations) > MaxArchiveLocationCount {
+		return fmt.Errorf("%s has %d locations, expected 1 to %d", key, len(locations), MaxArchiveLocationCount)
+	}
+	for index, location := range locations {
+		// The message omits a URL, which may contain a password.
+		if scheme, _, isURL := strings.Cut(location, "://"); location == "" || len(location) > maxArchiveLocationBytes || isURL && scheme != "s3" {
+			return fmt.Errorf("location %d of %s is empty, too long or has an unknown scheme, expected a directory or s3://BUCKET/PREFIX of at most %d bytes",
+				index+1, key, maxArchiveLocationBytes)
+		}
+		if slices.Contains(locations[:index], location) {
+			return fmt.Errorf("%s has %q twice, expected independent locations", key, location)
+		}
+	}
+	return nil
+}
+
+// completeArchive accepts a file without the table, which only a running node needs.
+func (config *Config) completeArchive() error {
+	archive := config.Ledger.Archive
+	switch {
+	case archive == nil:
+		return nil
+	case archive.KeyPath == "":
+		return errors.New("ledger.archive.key_file is missing, expected the file that 'pomona backup keygen' wrote")
+	case archive.SnapshotIntervalS < 0 || archive.SnapshotIntervalS > maxSnapshotIntervalS:
+		return fmt.Errorf("ledger.archive.snapshot_interval_s is %d, expected 1 to %d", archive.SnapshotIntervalS, maxSnapshotIntervalS)
+	}
+	archive.KeyPath = config.resolvePath(archive.KeyPath)
+	return ValidateArchiveLocations("ledger.archive.locations", archive.Locations)
+}

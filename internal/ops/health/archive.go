@@ -1,0 +1,90 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+)
+
+// maxArchiveLag is the lag of a location above which the report warns.
+const maxArchiveLag = 10 * time.Second
+
+// Archive is the state of the archive.
+type Archive struct {
+	Locations          []ArchiveLocation `json:"locations"`
+	MaxUnarchivedShare float64           `json:"max_unarchived_share"`
+	// IsComplete says that a restore can recover every group.
+	IsComplete bool `json:"complete"`
+}
+
+// ArchiveLocation is the worst that any ledger node reports of a location.
+type ArchiveLocation struct {
+	Name  string `json:"name"`
+	LagMs uint64 `json:"lag_ms"`
+	// FailedNodeIDs are the nodes that report an error, and Error is that of the first.
+	FailedNodeIDs []uint64 `json:"failed_node_ids,omitempty"`
+	Error         string   `json:"error,omitempty"`
+}
+
+// addArchive follows the groups, because only a leader knows whether its group has a snapshot.
+func (report *Report) addArchive(status *pomonav1.GetStatusResponse) {
+	settings := status.GetArchive()
+	report.Archive = Archive{Locations: []ArchiveLocation{}, MaxUnarchivedShare: float64(settings.GetMaxUnarchivedBillionths()) / 1e9}
+	if status.GetClusterVersion() < clusterversion.Fourth || status.GetLedger().GetIsRehearsal() {
+		return
+	}
+	for _, listed := range settings.GetLocations() {
+		report.Archive.Locations = append(report.Archive.Locations, report.describeLocation(listed.Name, status.Nodes))
+	}
+	var incompleteCount uint32
+	var failure string
+	for _, node := range status.Nodes {
+		incompleteCount += node.Archive.GetIncompleteGroupCount()
+		if err := node.Archive.GetError(); err != "" && failure == "" {
+			failure = fmt.Sprintf("ledger node %d cannot write the archive: %s", node.Id, err)
+		}
+	}
+	hasAllLeaders := !slices.ContainsFunc(report.Groups, func(group Group) bool { return group.LeaderNodeID == 0 })
+	report.Archive.IsComplete = len(settings.GetLocations()) > 0 && incompleteCount == 0 && hasAllLeaders
+	switch {
+	case failure != "":
+		report.addProblem("%s", failure)
+		if settings.GetIsRequired() || settings.GetVersion() > 0 {
+			report.RoundProblems = append(report.RoundProblems, "the ledger cannot write its archive")
+		}
+	case settings.GetIsRequired() && settings.GetVersion() == 0:
+		report.addRoundProblem("the ledger has not added its archive's locations yet")
+	case settings.GetVersion() == 0:
+		report.addWarning("The archive is incomplete: the ledger has not added its locations yet. Keep the last backup.")
+	case incompleteCount > 0:
+		report.addWarning("The archive is incomplete: %d of %d groups await a snapshot.", incompleteCount, len(report.Groups))
+	}
+	if len(settings.GetLocations()) == 1 {
+		report.addWarning("The archive has one location, and every round depends on it: see 'pomona archive add'.")
+	}
+}
+
+func (report *Report) describeLocation(name string, nodes []*pomonav1.NodeStatus) ArchiveLocation {
+	location := ArchiveLocation{Name: name}
+	for _, node := range nodes {
+		for _, seen := range node.Archive.GetLocations() {
+			if seen.Name != name {
+				continue
+			}
+			if location.LagMs = max(location.LagMs, seen.LagMs); seen.Error != "" {
+				if location.FailedNodeIDs = append(location.FailedNodeIDs, node.Id); location.Error == "" {
+					location.Error = seen.Error
+				}
+			}
+		}
+	}
+	if lag := time.Duration(location.LagMs) * time.Millisecond; location.Error != "" {
+		report.addWarning("Ledger nodes %v report an error of %s", location.FailedNodeIDs, location.Error)
+	} else if lag > maxArchiveLag {
+		report.addWarning("Archive location %s is %v behind.", name, lag.Round(time.Second))
+	}
+	return location
+}

@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"context"
+
+	"github.com/pomona-consortium/pomona/internal/replication/replica"
+)
+
+// This file has what an archiver needs of a host. replica/archive.go explains the marks.
+
+// ArchiveMark is the last index that a group has recorded as archived.
+type ArchiveMark = replica.ArchiveMark
+
+// GetArchiveState returns the local replica's last mark and then its barrier index: see [replica.Replica.GetBarrierIndex].
+func (host *Host) GetArchiveState(groupID uint32) (mark ArchiveMark, barrierIndex uint64, err error) {
+	runner, err := host.getRunner(groupID)
+	if err != nil {
+		return mark, 0, err
+	}
+	return runner.core.GetArchiveMark(), runner.core.GetBarrierIndex(), nil
+}
+
+// StartArchiveMark proposes a mark if this host leads the group, and does not wait for it.
+func (host *Host) StartArchiveMark(groupID uint32, archivedIndex uint64) {
+	if runner, err := host.getRunner(groupID); err == nil {
+		runner.post(nil, func() { runner.core.ProposeArchiveMark(archivedIndex, func(Outcome) {}) })
+	}
+}
+
+// GetAppliedIndex returns an index that the local replica has applied, or zero. It may precede a result that has been delivered.
+func (host *Host) GetAppliedIndex(groupID uint32) uint64 {
+	runner, err := host.getRunner(groupID)
+	if err != nil {
+		return 0
+	}
+	return runner.getView().appliedIndex
+}
+
+// ReadLog passes to visit the commands of each applied entry after afterIndex, in order, until visit returns false. visit
+// must not block or modify them. If the log has dropped an entry that visit needs, isDropped is set.
+func (host *Host) ReadLog(
+	ctx context.Context, groupID uint32, afterIndex uint64, visit func(commands [][]byte) bool,
+) (appliedIndex uint64, isDropped bool, err error) {
+	const readBytes = 4 << 20
+	runner, err := host.getRunner(groupID)
+	if err != nil {
+		return 0, false, err
+	}
+	reader, _, err := callCore(ctx, host, groupID, func(core *replica.Replica, done func(replica.LogReader)) {
+		done(core.OpenLogReader(afterIndex))
+	})
+	if err != nil {
+		return 0, false, err
+	}
+	err = runner.runReader(func() {
+		for afterIndex < reader.AppliedIndex && !isDropped {
+			commandsByEntry := reader.ReadCommands(afterIndex, readBytes)
+			for _, commands := range commandsByEntry {
+				if !visit(commands) {
+					return
+				}
+			}
+			afterIndex, isDropped = afterIndex+uint64(len(commandsByEntry)), len(commandsByEntry) == 0
+		}
+	})
+	return reader.AppliedIndex, isDropped, err
+}

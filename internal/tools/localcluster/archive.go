@@ -1,0 +1,69 @@
+package localcluster
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/tools/provision"
+)
+
+// GetArchivePath returns the path of the default location of the archive.
+func (cluster *Cluster) GetArchivePath() string {
+	return cluster.getPath(provision.ArchiveDirectoryName)
+}
+
+// GetArchiveKeyPath returns the path of the archive's key.
+func (cluster *Cluster) GetArchiveKeyPath() string {
+	return cluster.getPath(provision.ArchiveKeyFileName)
+}
+
+// newArchiveTable names the default location by a relative path, so that the cluster's directory can be moved or copied.
+func (cluster *Cluster) newArchiveTable() *config.Archive {
+	table := &config.Archive{
+		Locations: cluster.options.ArchiveLocations, KeyPath: provision.ArchiveKeyFileName, SnapshotIntervalS: cluster.options.SnapshotIntervalS,
+	}
+	if len(table.Locations) == 0 {
+		table.Locations = []string{provision.ArchiveDirectoryName}
+	}
+	return table
+}
+
+// adaptConfigToBinary removes the table ledger.archive for a release that refuses it, and adds it again at an upgrade.
+func (process *Process) adaptConfigToBinary() error {
+	if process.archive == nil || process.adaptedBinaryPath == process.binaryPath {
+		return nil
+	}
+	var file config.File
+	text, err := os.ReadFile(process.ConfigPath)
+	if err != nil || config.DecodeTOML(text, &file) != nil || file.Ledger == nil {
+		return nil //nolint:nilerr // The process reports what is wrong with its configuration.
+	}
+	process.adaptedBinaryPath = process.binaryPath
+	if isEarlier := process.isEarlierRelease(); isEarlier == (file.Ledger.Archive == nil) {
+		return nil
+	} else if file.Ledger.Archive = process.archive; isEarlier {
+		file.Ledger.Archive = nil
+	}
+	if text, err = file.EncodeTOML(); err != nil {
+		return err
+	}
+	return os.WriteFile(process.ConfigPath, append([]byte(generatedFileHeader), text...), privateFileMode)
+}
+
+// isEarlierRelease reports whether the process's binary says that it precedes the archive.
+func (process *Process) isEarlierRelease() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	command := exec.CommandContext(ctx, process.binaryPath, "version", "--json")
+	command.Env = append(os.Environ(), process.options.Environment...)
+	var version struct {
+		ClusterVersion uint32 `json:"cluster_version"`
+	}
+	output, err := command.Output()
+	return err == nil && json.Unmarshal(output, &version) == nil && version.ClusterVersion < clusterversion.Fourth
+}

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// recommendedTimeFactor is the ratio of a good training time to a round's duration. A factor of 2 would just keep the margin.
-const recommendedTimeFactor = 3
+// RecommendedTimeFactor is the ratio of a good training time to a round's duration. A factor of 2 would just keep the margin.
+const RecommendedTimeFactor = 3
 
 // ErrTrainerTooSlow means that the trainer did not finish by the deadline.
 var ErrTrainerTooSlow = errors.New("the trainer is too slow")
@@ -39,13 +39,17 @@ func (progress progress) checkDeadline(schedule schedule) error {
 	switch {
 	case progress.finishedCount == 0:
 		return fmt.Errorf("%w: %s, so it is blocked or needs a longer one", ErrTrainerTooSlow, summary)
+	case unfinishedCount == 1:
+		othersTime := progress.lastFinishTime.Sub(schedule.startTime)
+		return fmt.Errorf("%w: %s, and the last one counts as zero only if the others take at most half of it; they took %v, so it should declare %v",
+			ErrTrainerTooSlow, summary, roundDuration(othersTime), roundDuration(RecommendedTimeFactor*othersTime))
 	case !progress.lastFinishTime.After(schedule.getMarginTime()):
 		return fmt.Errorf("%w: %s, and none after the first %v, so the other %d are blocked or need a longer one", ErrTrainerTooSlow,
 			summary, roundDuration(progress.lastFinishTime.Sub(schedule.startTime)), unfinishedCount)
 	}
 	factor := float64(progress.patientCount) / float64(progress.finishedCount)
 	return fmt.Errorf("%w: %s, so it needs about %v, or %.2f times as long, and should declare %v", ErrTrainerTooSlow, summary,
-		roundDuration(scaleDuration(trainingTime, factor)), factor, roundDuration(scaleDuration(trainingTime, recommendedTimeFactor*factor)))
+		roundDuration(scaleDuration(trainingTime, factor)), factor, roundDuration(scaleDuration(trainingTime, RecommendedTimeFactor*factor)))
 }
 
 // checkFailures fails if the trainer is broken as a whole. nonFiniteCount is of results that are not in failedCount.

@@ -86,7 +86,7 @@ func TestRuleAtTheDeadline(t *testing.T) {
 		{1, 0, 0, ""},
 		{1000, 1000, 1999 * time.Millisecond, ""},
 		{1000, 999, time.Second, ""},
-		{1000, 999, time.Second + 1, "finished 999 of 1000 patients"},
+		{1000, 999, time.Second + 1, "at most half of it; they took 1s, so it should declare 3s"},
 		{1000, 998, time.Millisecond, "none after the first 1ms, so the other 2 are blocked"},
 		{1000, 400, 1999 * time.Millisecond, "training time of 2s, so it needs about 5s, or 2.50 times as long, and should declare 15s"},
 		{2, 0, 0, "finished 0 of 2 patients"},

@@ -261,6 +261,7 @@ func TestDaemon(t *testing.T) {
 	t.Run("sampling coins", cluster.testSamplingCoins)
 	t.Run("unfinished patients", cluster.testUnfinishedPatients)
 	t.Run("skipped unsampled patients", cluster.testDisconnectionWithSecretSample)
+	t.Run("measured time", cluster.testMeasuredTimeOfFirstProtocol)
 	t.Run("stalled program", cluster.testStalledProgram)
 	t.Run("disconnection while joining", cluster.testDisconnectionWhileJoining)
 	t.Run("round limit before the next slot", cluster.testRoundLimitBeforeNextSlot)

@@ -17,8 +17,12 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/account"
+	"github.com/pomona-consortium/pomona/internal/training/agent"
 	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 )
+
+// minMeasuredTrainingTime is the least training time of a program of protocol version 1, whose measurement omits the socket.
+const minMeasuredTrainingTime = time.Second
 
 // session is one connection. Only serveSession's goroutine uses it.
 type session struct {
@@ -216,7 +220,8 @@ func (session *session) startTraining(request *request) error {
 		approvals: session.daemon.approvals, approved: session.approved, study: session.study, ledger: session.daemon.ledger,
 		trainingPatients: patients[:request.PatientCount], evaluationPatients: patients[request.PatientCount:],
 		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx, placeholders: session.placeholders,
-		requests: make(chan struct{}), offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
+		protocolVersion: session.protocolVersion,
+		requests:        make(chan struct{}), offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
 	}
 	if err := session.daemon.startRunner(session.daemonCtx, started); err != nil {
 		return err
@@ -229,13 +234,17 @@ func (session *session) setTiming(request *request) error {
 	if request.TrainingSeconds < 0 {
 		return fmt.Errorf("training_seconds is %v, expected at least 0", request.TrainingSeconds)
 	}
-	if session.protocolVersion == 1 {
-		// Its training_seconds is a measurement without a margin, and no deadline.
-		return session.study.SetTiming(client.Timing{SkipUnsampled: true})
-	}
 	// The upper bound keeps the conversion from overflowing, and exceeds every upload_timeout.
 	trainingTime := time.Duration(min(request.TrainingSeconds, 1e9) * float64(time.Second))
-	return session.study.SetTiming(client.Timing{TrainingTime: trainingTime, SkipUnsampled: request.SkipUnsampled})
+	timing := client.Timing{TrainingTime: trainingTime, SkipUnsampled: request.SkipUnsampled}
+	if session.protocolVersion == 1 {
+		// Its training_seconds is a measurement without a margin. A late sampled round is charged, and so gets the whole window.
+		timing = client.Timing{SkipUnsampled: true}
+		if trainingTime > 0 && session.study.GetSpec().GetSamplingRate() == 1 {
+			timing.TrainingTime = max(agent.RecommendedTimeFactor*trainingTime, minMeasuredTrainingTime)
+		}
+	}
+	return session.study.SetTiming(timing)
 }
 
 // waitForOffer answers with the next attempt's weights, patients and coins, or with the study's end. With

@@ -92,3 +92,19 @@ func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
 		t.Errorf("response to a late sum is %v, expected is_expired", header)
 	}
 }
+
+// The first program has measured 1 ms, and is then late.
+func (cluster *testCluster) testMeasuredTimeOfFirstProtocol(t *testing.T) {
+	cluster.createStudy(t, &pomonav1.StudySpec{Name: "measured", RoundCount: 2}, 3*time.Second, 4*time.Second)
+	sessions := cluster.startSkippingSessions(t, "measured", 1)
+	requestRound(sessions)
+	if header, _ := sessions[0].readResponse(); header["seconds_left"].(float64) > minMeasuredTrainingTime.Seconds() {
+		t.Errorf("round 1 is %v, expected at most %v left", header, minMeasuredTrainingTime)
+	}
+	finishEmptyRound(sessions[1:])
+	cluster.waitForRelease(t, "measured", 1)
+	requestRound(sessions)
+	if header, _ := sessions[0].readResponse(); header["seconds_left"].(float64) <= minMeasuredTrainingTime.Seconds() {
+		t.Errorf("round 2 is %v, expected more than %v left", header, minMeasuredTrainingTime)
+	}
+}

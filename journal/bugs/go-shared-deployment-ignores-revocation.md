@@ -6,5 +6,5 @@ Found by a model tester. The second agent of a process was charged in all 8 roun
 
 **Fix.** `LoadConfig` also stores them in the `Config` (`TestSharedDeploymentKeepsRevocations`).
 
-**Open.** Only the files of the shared `Deployment` are watched, so another agent reads a renewed certificate only at a restart. A watcher for each
-agent is untried. `TestSharedDeploymentReloadsCertificates` is expected to fail.
+**Certificates.** Only the files of the shared `Deployment` were watched, so another agent read a renewed certificate only at a restart. Each such agent
+now watches its own files too, at three `stat` calls every 2 s (`TestSharedDeploymentReloadsCertificates`).

@@ -15,8 +15,20 @@ poll moves on, and a starting server asks other nodes for 1 s first. A trustee t
 **What remains.** A process that reaches only such nodes keeps the earlier manifest, as they do. Only the catalog can exclude a publication. To
 those nodes, a catalog that has published without them looks like one that is down, and rounds must continue without the catalog, also after a server's restart.
 
+**Why that is a limit, and no bug.** Take two histories. In one, the catalog's nodes are down and nothing is published. In the other they are cut off, and publish a
+revocation. The remaining nodes and a starting server receive the same messages in both, so they decide alike. There are three ways out:
+
+| Design | Price |
+| --- | --- |
+| A starting server waits for the catalog | Rounds stop at the first restart during an outage of the catalog. The cut-off nodes and the running servers still accept the revoked key. |
+| A manifest is a lease that the catalog renews | Every outage of the catalog that outlasts the lease stops the whole service. |
+| A publication first needs a majority of every group | A stolen key cannot be revoked anywhere while one shard is down, which whoever holds a node's key may be able to cause. |
+
+Each gives up a guarantee that matters more often. So `publish` names the nodes that it missed, and [the manual](../../docs/operator/identity.md#nodes-that-miss-a-publication)
+says to stop or pin them if the revocation is urgent.
+
 **Cost.** A server that starts with the whole ledger serves only after the first election, and up to 2 s later if a node is silent.
 Without the catalog it serves 1 s later.
 
 **Tests.** `TestNodeWithoutAQuorumConfirmsNoManifest`, `TestUnverifiedNodeConfirmsNoManifest` and `TestStartingServerPrefersANodeThatReachesTheCatalog`.
-`TestNodeWithoutTheCatalogConfirmsNoEarlierManifest` is expected to fail.
+`TestNodeThatMissesAPublicationIsReportedAndCatchesUp` has the remaining case.

@@ -16,5 +16,5 @@ it is signed before the ledger exists, and a restore would need the trustees' si
 
 **Cost.** One header in each call, and one file beside each manifest file. A caller that has used a rehearsed restore must delete that file.
 
-**Tests.** `TestSecondLedgerRefusesCallersOfTheFirst`, `TestCallerFollowsARestoreAndLeavesTheReplacedLedger`, `TestLedgerWithoutAPolicyIsNotPinned` and
-`TestLedgerPinOutlivesTheProcess`. `TestSecondLedgerRefusesANewCaller` is an expected failure.
+**Replaced in version 4** by [the ledger's ID in the manifest](../one-ledger.md), which also covers new callers. The sentence above that the manifest
+cannot name the ledger was wrong: a successor can, and a restore keeps the ID.

@@ -154,9 +154,8 @@ var featureDefects = []recordDefect{
 	{"accounts", "has no row", func(r *Record) { r.AccountRows = r.AccountRows[1:] }},
 	{"restore", "lacks patient 1", func(r *Record) { delete(r.Restore.Budgets, 1) }},
 	{"restore", "of patient 0", func(r *Record) { r.Restore.Budgets[0] = r.Restore.Budgets[1] }},
-	{"restore", "of patient 2", func(r *Record) {
-		r.Patients[2], r.Restore.LateRemaining = Patient{Late: true}, map[uint32]uint64{2: capacityUnits}
-	}},
+	{"restore", "lacks patient 2", func(r *Record) { r.Patients[2] = Patient{Late: true}; delete(r.Restore.Budgets, 2) }},
+	{"restore", "of patient 1", func(r *Record) { r.Restore.Budgets[1] = ListedBudget{} }},
 	{"restore", "admitted patient 3", func(r *Record) { r.Restore.Admitted = []uint32{withdrawnPatient} }},
 	{"restore", "admitted patient 1", modifyAfterMerge(func(r *Record) { r.Restore.Admitted = []uint32{1} })},
 	{"restore", "after the restore", func(r *Record) { r.Transactions[0].Restored = Outcome{} }},

@@ -185,8 +185,8 @@ func (run *run) executePhases(ctx context.Context, selected []scenario) error {
 		return err
 	}
 	run.recordMetadataReads()
-	if err := run.restoreBackup(ctx); err != nil {
-		run.reportIncident("restoring the backup: %v", err)
+	if err := run.restoreLedger(ctx); err != nil {
+		run.reportIncident("restoring the ledger: %v", err)
 	}
 	return run.findTokenLeaks()
 }

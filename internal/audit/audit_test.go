@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
@@ -293,7 +295,42 @@ func TestCopyIsComparedWithTheVerifiedRecords(t *testing.T) {
 	expectErrorText(t, verifyContinuation(t, verifier, original), "has 1 decision groups, and the copy has 2")
 }
 
-func verifyContinuation(t *testing.T, copyVerifier *audit.Verifier, ledger audit.Ledger) error {
-	_, err := copyVerifier.VerifyContinuation(t.Context(), ledger)
+func verifyContinuation(t *testing.T, copyVerifier *audit.Verifier, ledger audit.Ledger, copyLines ...string) error {
+	_, err := copyVerifier.VerifyContinuation(t.Context(), ledger, func(visit audit.VisitFunc) error {
+		return audit.ReadLog(strings.NewReader(strings.Join(copyLines, "")), visit)
+	})
 	return err
+}
+
+func TestLongerCopyShowsWhatARestoreLost(t *testing.T) {
+	ledger := newFakeLedger(t)
+	lines, rounds, transactions := exportLines(t, ledger), ledger.outcomesByGroup[0], ledger.outcomesByGroup[1]
+	verifier, _, err := ledger.verifyLines(lines)
+	testutil.RequireNoError(t, err)
+	marker := restorerecord.NewMarker("first")
+	// Group 0 skips the lost round 2, and has since outgrown the copy. Group 1 is shorter than the copy.
+	ledger.outcomesByGroup[0] = []*pomonav1.Outcome{rounds[0], rounds[1], marker, restorerecord.NewRoundSkip("sepsis", 2, nil), ledger.commitRound(3)}
+	ledger.outcomesByGroup[1] = []*pomonav1.Outcome{transactions[0], marker}
+	if _, err := audit.VerifyCluster(t.Context(), ledger, ledger.Deployment.GetManifest()); err != nil {
+		t.Fatal(err)
+	}
+	err = verifyContinuation(t, verifier, ledger, lines...)
+	if !errors.Is(err, audit.ErrLostInRestore) {
+		t.Fatalf("error is %v, expected ErrLostInRestore", err)
+	}
+	expectErrorText(t, err, `decision group 0: records 2 to 3, in the restore "first"`)
+	expectErrorText(t, err, "decision group 1: records 1 to 2")
+
+	// A marker excuses no change of the records before it.
+	ledger.outcomesByGroup[1] = []*pomonav1.Outcome{transactions[1], marker}
+	expectErrorText(t, verifyContinuation(t, verifier, ledger, lines...), "decision group 1 was rolled back")
+
+	// A copy that the restore did not shorten is continued, and the marker that it has excuses nothing later.
+	ledger.outcomesByGroup = [][]*pomonav1.Outcome{append(rounds, marker), append(transactions, marker, transactions[0])}
+	testutil.RequireNoError(t, verifyContinuation(t, verifier, ledger, lines...))
+	lines = exportLines(t, ledger)
+	verifier, _, err = ledger.verifyLines(lines)
+	testutil.RequireNoError(t, err)
+	ledger.outcomesByGroup[1] = ledger.outcomesByGroup[1][:4]
+	expectErrorText(t, verifyContinuation(t, verifier, ledger, lines...), "decision group 1 was rolled back")
 }

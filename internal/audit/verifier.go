@@ -28,7 +28,7 @@ type Summary struct {
 	ReleasedModelCount      uint64 `json:"released_model_count"`
 	// RestrictedCount counts the records that only auditors read. The other counts omit them.
 	RestrictedCount uint64 `json:"restricted_count"`
-	// RestoreCount counts the restores from a backup. Each may have lost the records of the time before it.
+	// RestoreCount counts the restores. Each may have lost the records of the time before it.
 	RestoreCount uint64 `json:"restore_count,omitempty"`
 }
 
@@ -245,41 +245,4 @@ func (verifier *Verifier) Finish() (Summary, error) {
 		return Summary{}, fmt.Errorf("decision groups are missing: found %d, and the signed head has %d", len(verifier.heads), groupCount)
 	}
 	return verifier.summary, nil
-}
-
-// VerifyContinuation is [VerifyCluster], and also checks that the cluster's log continues the copy that verifier has
-// finished. Both checks use one traversal, because a ledger could answer a second one from another log.
-func (verifier *Verifier) VerifyContinuation(ctx context.Context, ledger Ledger) (Summary, error) {
-	live := NewVerifier(verifier.manifest)
-	if err := FetchLog(ctx, ledger, func(line *pomonav1.AuditLine) error {
-		if err := live.VerifyLine(line); err != nil {
-			return err
-		}
-		return verifier.compareLine(live.heads[len(live.heads)-1], line)
-	}); err != nil {
-		return Summary{}, err
-	}
-	return live.Finish()
-}
-
-// compareLine compares the copy with a verified line of liveHead's group. It fails if the ledger now restricts the
-// last record that the copy contains, because the ledger's own comparison proves nothing.
-func (verifier *Verifier) compareLine(liveHead *pomonav1.AuditHead, line *pomonav1.AuditLine) error {
-	if groupCount := int(liveHead.DecisionGroupCount); groupCount != len(verifier.heads) {
-		return fmt.Errorf("the cluster has %d decision groups, and the copy has %d", groupCount, len(verifier.heads))
-	}
-	group := liveHead.DecisionGroup
-	switch head, record := verifier.heads[group], line.GetRecord(); {
-	case head.RecordCount == 0:
-	case head.RestrictedCount < head.RecordCount && head.RecordCount <= liveHead.RestrictedCount:
-		return fmt.Errorf("the copy of decision group %d cannot be compared: it has %d records, and the ledger restricts the first %d "+
-			"to auditors. Have an auditor run this command", group, head.RecordCount, liveHead.RestrictedCount)
-	case head.RecordCount > liveHead.RecordCount:
-		return fmt.Errorf("decision group %d was rolled back: it has %d records, and the copy has %d",
-			group, liveHead.RecordCount, head.RecordCount)
-	case record != nil && record.Position == head.RecordCount-1 && !bytes.Equal(line.Sha256, head.LastSha256),
-		head.RecordCount == liveHead.RestrictedCount && !bytes.Equal(liveHead.LastRestrictedSha256, head.LastSha256):
-		return fmt.Errorf("decision group %d was rewritten: its record %d differs from the copy's", group, head.RecordCount-1)
-	}
-	return nil
 }

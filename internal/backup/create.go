@@ -1,8 +1,10 @@
-// Package backup copies a running ledger to a repository, and builds a new ledger from such a copy.
+// Package backup builds a new ledger from the archive of a lost one, and copies a running ledger to a repository.
 //
-// [Create] writes a backup, and [Verify] reads one. A backup lacks whatever happened between its start and the loss of
-// the ledger, which is called the gap, and so no node accepts it. [Prepare] charges an upper bound of the gap, and
-// stores the result as a prepared restore. [Apply] writes that to one node's data directory.
+// [OpenOrigin] finds the archive from any of its locations, or from a backup. [Origin.Prepare] fences it, replays it
+// with package replay, and stores the result as the first snapshots of a new epoch. [Origin.Apply] writes those to one
+// node's data directory. [Origin.VerifyArchive] performs the same replay, and writes nothing.
+//
+// [Create] writes a backup: one more snapshot of every group, which may be kept away from the archive. [Verify] reads one.
 package backup
 
 import (
@@ -10,7 +12,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +55,9 @@ func Create(
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return Creation{}, err
 	}
+	if err := ledger.ResolveRestoreID(ctx, configuration); err != nil {
+		return Creation{}, err
+	}
 	// This ensures that one repository never has two keys or two deployments, before anything is written or deleted.
 	if _, err := findParent(ctx, target, configuration); err != nil {
 		return Creation{}, err
@@ -69,7 +76,7 @@ func Create(
 	if err != nil || keptCount == 0 {
 		return creation, err
 	}
-	checkLayout := func(index *statev1.BackupIndex) error { return snapshot{target, index}.checkLayout(ctx) }
+	checkLayout := func(index *statev1.BackupIndex) error { return Snapshot{target, index}.CheckLayout(ctx) }
 	if err := creation.pruneRepository(ctx, target, keptCount, checkLayout); err != nil {
 		return creation, fmt.Errorf("backup %s is complete, but older ones were not deleted: %w", creation.Index.Id, err)
 	}
@@ -107,7 +114,7 @@ func findParent(
 	for _, id := range slices.Backward(ids) {
 		switch index, err := target.ReadIndex(ctx, id); {
 		case err == nil:
-			return index, checkDeployment(index, configuration.Identity.GetManifest())
+			return index, checkDeploymentID(index.DeploymentId, configuration)
 		case errors.Is(err, repository.ErrCorrupt):
 			corruptionErr = err
 		case !repository.IsDamage(err):
@@ -137,20 +144,24 @@ func (creation *Creation) writeBackup(
 			ShardCount: uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount),
 			Manifest: configuration.Identity.GetManifest().EncodeGzip(), LostNodes: ledger.ListKnownNodes(configuration),
 		}
-		copier := groupCopier{
-			writer: target.NewWriter(creation.Index, parent), nodes: creation.Index.LostNodes,
+		copier := &groupCopier{
+			logIndexes: map[uint32]uint64{},
+			writer:     target.NewWriter(creation.Index, parent), nodes: creation.Index.LostNodes,
 			client: keyspaceexport.Client{
 				Dialer: configuration.NewDialer(), RestoreID: settings.RestoreID, ReportNodeTime: clock.recordNodeTime,
 			},
 		}
-		if err := copier.copyLedger(ctx, getLayout(creation.Index)); err != nil {
+		if err := copier.copyLedger(ctx, GetLayout(creation.Index)); err != nil {
 			return err
 		}
-		if err := (snapshot{target, creation.Index}).checkLayout(ctx); err != nil {
+		if err := (Snapshot{target, creation.Index}).CheckLayout(ctx); err != nil {
 			return err
 		}
-		// An earlier release, or a node with its own copy of the repository, has not recorded its restore here.
-		if settings.RestoreID != "" {
+		if creation.Index.Archive, err = describeArchive(ctx, Snapshot{target, creation.Index}, settings, copier.logIndexes); err != nil {
+			return err
+		}
+		// Version 2, or a node with its own copy of the repository, has not recorded its restore here.
+		if settings.RestoreID != "" && creation.Index.Archive == nil {
 			if err := target.MarkApplied(ctx, settings.RestoreID, "backup"); err != nil {
 				return err
 			}
@@ -165,9 +176,13 @@ type groupCopier struct {
 	writer *repository.Writer
 	client keyspaceexport.Client
 	nodes  []*pomonav1.LedgerNode
+
+	mutex sync.Mutex // guards logIndexes
+	// logIndexes has the index of each copied group.
+	logIndexes map[uint32]uint64
 }
 
-func (copier groupCopier) copyLedger(ctx context.Context, layout sharding.Layout) error {
+func (copier *groupCopier) copyLedger(ctx context.Context, layout sharding.Layout) error {
 	// The order replaces a consistent cut. A commit follows its holds, so the shards have every charge in the backup's
 	// audit log, and any charge that they lack is later in that log. The catalog has every policy that the others name.
 	for _, kind := range []pomonav1.GroupKind{kindDecision, kindShard, kindCatalog} {
@@ -186,14 +201,18 @@ func (copier groupCopier) copyLedger(ctx context.Context, layout sharding.Layout
 }
 
 // copyGroup asks each node in turn, because only the group's leader answers.
-func (copier groupCopier) copyGroup(ctx context.Context, id sharding.GroupID) error {
+func (copier *groupCopier) copyGroup(ctx context.Context, id sharding.GroupID) error {
 	nodes := copier.nodes
 	for passCount := 1; ; passCount++ {
 		var nodeErrors []error
 		for _, node := range nodes {
 			var fetchErr error
 			err := copier.writer.WriteGroup(ctx, uint32(id), func(addPair repository.AddPairFunc) error {
-				fetchErr = copier.client.FetchKeySpace(ctx, node, id, addPair)
+				var logIndex uint64
+				logIndex, fetchErr = copier.client.FetchKeySpace(ctx, node, id, addPair)
+				copier.mutex.Lock()
+				defer copier.mutex.Unlock()
+				copier.logIndexes[uint32(id)] = logIndex
 				return fetchErr
 			})
 			if fetchErr == nil || !errors.Is(err, fetchErr) {
@@ -212,13 +231,39 @@ func (copier groupCopier) copyGroup(ctx context.Context, id sharding.GroupID) er
 	}
 }
 
-func getLayout(index *statev1.BackupIndex) sharding.Layout {
+func GetLayout(index *statev1.BackupIndex) sharding.Layout {
 	return sharding.Layout{ShardCount: int(index.ShardCount), DecisionGroupCount: int(index.DecisionGroupCount)}
 }
 
-func checkDeployment(index *statev1.BackupIndex, manifest *identity.Manifest) error {
-	if index.DeploymentId != manifest.DeploymentID.String() {
-		return fmt.Errorf("backup %s is of deployment %s, expected %s", index.Id, index.DeploymentId, manifest.DeploymentID)
+func checkDeploymentID(deploymentID string, configuration *config.Config) error {
+	if expected := configuration.Identity.GetManifest().DeploymentID.String(); deploymentID != expected {
+		return fmt.Errorf("--repository has a ledger of deployment %s, expected %s", deploymentID, expected)
 	}
 	return nil
+}
+
+// describeArchive returns the reference from a backup to its archive. It returns nil if a node of version 3, which reports
+// no log index, has exported a group: the cluster then has no archive.
+func describeArchive(
+	ctx context.Context, backup Snapshot, settings *config.Ledger, logIndexes map[uint32]uint64,
+) (*statev1.ArchiveReference, error) {
+	if slices.Contains(slices.Collect(maps.Values(logIndexes)), 0) {
+		return nil, nil
+	} else if settings.Archive == nil {
+		return nil, errors.New("the configuration has no ledger.archive, expected that of a running node")
+	}
+	keyFile, err := config.ReadBoundedFile(settings.Archive.KeyPath, repository.MaxKeyBytes)
+	if err != nil {
+		return nil, fmt.Errorf("ledger.archive.key_file: %w", err)
+	}
+	placed, err := backup.readPlacement(ctx)
+	reference := &statev1.ArchiveReference{Epoch: settings.RestoreID, LedgerId: placed.GetLedgerId(), KeyFile: keyFile, LogIndexes: logIndexes}
+	for _, location := range placed.GetArchive().GetLocations() {
+		reference.Locations = append(reference.Locations, location.Name)
+	}
+	if len(reference.Locations) == 0 {
+		// The ledger is about to add these.
+		reference.Locations = settings.Archive.Locations
+	}
+	return reference, err
 }

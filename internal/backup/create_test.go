@@ -6,31 +6,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
-	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
-
-var singleNodeTopology = localcluster.Topology{
-	LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 1, AggregatorCount: localcluster.NoAggregators,
-}
 
 func (cluster *fixture) openRepository() repository.Repository {
 	return repository.Repository{
 		Store: testutil.Must(objectstore.Open(filepath.Join(cluster.workDirectory, "repository"))),
 		Key:   testutil.Must(repository.ParseKey(testutil.Must(os.ReadFile(filepath.Join(cluster.workDirectory, "key"))))),
 	}
-}
-
-func (cluster *fixture) destroyLedger() {
-	cluster.killProcesses(cluster.LedgerNodes...)
-	cluster.eraseDisks(cluster.LedgerNodes...)
 }
 
 // fullStore refuses every write while it has more than maxIndexCount indexes.
@@ -85,45 +74,4 @@ func TestCreateLosesNoGoodBackup(t *testing.T) {
 
 	target.Store = fullStore{target.Store, 1}
 	requireIDs(createBackup(1))
-}
-
-func TestRestoresFormOneChain(t *testing.T) {
-	cluster, lateTokens := startFixture(t, singleNodeTopology), makeTokens("late", 20)
-	node := cluster.LedgerNodes[0]
-	cluster.enrollTokens("standard", makeTokens("patient", 2))
-	backupID := cluster.createBackup()
-	cluster.destroyLedger()
-	requireRefusal := func(restoreID string) {
-		t.Helper()
-		cluster.setRestoreID(node, restoreID)
-		_, err := cluster.runOnRepository(node.Name, "restore", "apply")
-		testutil.RequireErrorText(t, err, "could roll the ledger back")
-	}
-	unused := testutil.Must(cluster.prepareRestore("--unrecorded-share=1"))
-	first := testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
-	requireRefusal(unused.RestoreID)
-
-	// An apply that is interrupted after its last write to the data directory can be repeated.
-	cluster.setRestoreID(node, first.RestoreID)
-	testutil.Must(cluster.runOnRepository(node.Name, "restore", "apply"))
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.workDirectory, "repository", "applied")))
-	cluster.restoreNodes(first.RestoreID, node)
-	lostIndexes := cluster.enrollTokens("standard", lateTokens)
-
-	cluster.destroyLedger()
-	requireRefusal(first.RestoreID)
-	if _, err := cluster.prepareRestore(backupID, "--unrecorded-share=0"); err == nil ||
-		!strings.Contains(err.Error(), "start from backup "+first.RestoreID) {
-		t.Errorf("preparing the old backup returned %v, expected a refusal that names the first restore", err)
-	}
-	second := testutil.Must(cluster.prepareRestore("--unrecorded-share=0"))
-	if first.BackupID != backupID || second.BackupID != first.RestoreID {
-		t.Errorf("the restores start from %s and %s, expected %s and %s", first.BackupID, second.BackupID, backupID, first.RestoreID)
-	}
-	cluster.restoreNodes(second.RestoreID, node)
-	for _, index := range cluster.enrollTokens("standard", makeTokens("new", 20)) {
-		if slices.Contains(lostIndexes, index) {
-			t.Errorf("index %d is assigned twice", index)
-		}
-	}
 }

@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,11 +20,12 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
-	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -42,6 +42,8 @@ const (
 	// A large transaction costs 400, which is more than all that the worst case adds. So it is never covered by accident.
 	largeNoiseMultiplier = 0.05
 	largeCostUnits       = 400 * unitsPerRDP
+	// shareUnits is what a restore charges to every patient: 0.1% of the allowance.
+	shareUnits = capacityUnits / 1000
 )
 
 // fixture is a cluster of real processes, which a test operates through the pomona command and the Go library.
@@ -52,14 +54,62 @@ type fixture struct {
 	operator, hospital *client.Ledger
 }
 
-func startFixture(t *testing.T, topology localcluster.Topology) *fixture {
-	topology.HospitalCount = hospitalCount
-	cluster := &fixture{Cluster: clustertest.Start(t, localcluster.Options{Topology: topology}), t: t}
-	cluster.workDirectory = t.TempDir()
-	cluster.operator, cluster.hospital = cluster.openLedger("admin"), cluster.openLedger("hospital-0")
+var singleNodeTopology = localcluster.Topology{
+	LedgerNodeCount: 1, ShardCount: 2, DecisionGroupCount: 1, AggregatorCount: localcluster.NoAggregators,
+}
+
+// startFixture archives to archiveLocations, or else to the cluster's own directory.
+func startFixture(t *testing.T, topology localcluster.Topology, archiveLocations ...string) *fixture {
+	return startFixtureWith(t, localcluster.Options{Topology: topology, ArchiveLocations: archiveLocations})
+}
+
+func startFixtureWith(t *testing.T, options localcluster.Options) *fixture {
+	options.Topology.HospitalCount = hospitalCount
+	cluster := newFixture(t, clustertest.Start(t, options))
 	cluster.createPolicy("standard")
 	testutil.Must(cluster.runCommand("admin", "backup", "keygen", "key"))
 	return cluster
+}
+
+func newFixture(t *testing.T, opened *localcluster.Cluster) *fixture {
+	cluster := &fixture{Cluster: opened, t: t, workDirectory: t.TempDir()}
+	cluster.operator, cluster.hospital = cluster.openLedger("admin"), cluster.openLedger("hospital-0")
+	return cluster
+}
+
+// openStopped gives the deployment in directory new addresses and certificates, and starts nothing.
+func openStopped(t *testing.T, directory string, archiveLocations ...string) *fixture {
+	opened := testutil.Must(localcluster.Open(localcluster.Options{
+		Directory: directory, BinaryPath: clustertest.BuildBinary(t), ArchiveLocations: archiveLocations,
+	}))
+	t.Cleanup(func() {
+		if err := opened.Close(); err != nil {
+			t.Errorf("close cluster: %v", err)
+		}
+		clustertest.LogTailsOnFailure(t, opened)
+	})
+	return newFixture(t, opened)
+}
+
+// openOtherSite returns the same deployment on other machines, which have its keys and no data.
+func (cluster *fixture) openOtherSite(archiveLocations ...string) *fixture {
+	t, directory := cluster.t, cluster.t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(filepath.Join(directory, "keys"), os.DirFS(filepath.Join(cluster.Directory, "keys"))))
+	for _, name := range []string{"cluster.toml", "manifest.json", "backup.key"} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), testutil.Must(os.ReadFile(filepath.Join(cluster.Directory, name))), 0o600))
+	}
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(directory, "keys", "*"))) {
+		testutil.RequireNoError(t, os.Chmod(path, 0o600))
+	}
+	return openStopped(t, directory, archiveLocations...)
+}
+
+// openAPICaller returns a caller that announces no version, like one of the JSON API.
+func (cluster *fixture) openAPICaller(name string) pomonav1connect.LedgerServiceClient {
+	configuration := clustertest.LoadConfig(cluster.t, cluster.Cluster, name)
+	caller := ledgerclient.New(configuration.NewDialer().WithVersion(clusterversion.First), configuration.LedgerAddresses)
+	cluster.t.Cleanup(caller.Close)
+	return caller
 }
 
 func (cluster *fixture) openLedger(name string) *client.Ledger {
@@ -102,15 +152,9 @@ func (cluster *fixture) createBackup() (id string) {
 	return result.ID
 }
 
+// prepareRestore runs the manual's command, with the configuration of node 1.
 func (cluster *fixture) prepareRestore(flags ...string) (report backup.Report, err error) {
-	testutil.RequireNoError(cluster.t, os.MkdirAll(filepath.Join(cluster.Directory, "receipts", "hospital-0"), 0o700))
-	if !strings.Contains(strings.Join(flags, " "), "--unrecorded-patients") {
-		flags = append(flags, "--unrecorded-patients=100")
-	}
-	output, err := cluster.runOnRepository("admin", append([]string{
-		"restore", "prepare", "--receipts", filepath.Join(cluster.Directory, "receipts"),
-		"--no-receipts-from=_operator,hospital-1,hospital-2,hospital-3,hospital-4,hospital-5",
-	}, flags...)...)
+	output, err := cluster.runCommand("ledger-1", append([]string{"restore", "prepare"}, flags...)...)
 	if err != nil {
 		return report, err
 	}
@@ -118,11 +162,22 @@ func (cluster *fixture) prepareRestore(flags ...string) (report backup.Report, e
 	return report, json.Unmarshal(output, &report)
 }
 
-func (cluster *fixture) setRestoreID(node *localcluster.Process, restoreID string) {
-	var file config.File
-	testutil.RequireNoError(cluster.t, config.DecodeTOML(testutil.Must(os.ReadFile(node.ConfigPath)), &file))
-	file.Ledger.RestoreID = restoreID
-	testutil.RequireNoError(cluster.t, os.WriteFile(node.ConfigPath, testutil.Must(file.EncodeTOML()), 0o600))
+func (cluster *fixture) applyRestore(node *localcluster.Process, flags ...string) error {
+	_, err := cluster.runCommand(node.Name, append([]string{"restore", "apply"}, flags...)...)
+	return err
+}
+
+func (cluster *fixture) destroyLedger() {
+	cluster.killProcesses(cluster.LedgerNodes...)
+	cluster.eraseDisks(cluster.LedgerNodes...)
+}
+
+// restoreLedger destroys every node's disk, and follows the manual.
+func (cluster *fixture) restoreLedger(flags ...string) backup.Report {
+	cluster.destroyLedger()
+	report := testutil.Must(cluster.prepareRestore(flags...))
+	cluster.restoreNodes(cluster.LedgerNodes)
+	return report
 }
 
 func (cluster *fixture) killProcesses(processes ...*localcluster.Process) {
@@ -157,14 +212,10 @@ func (cluster *fixture) removeDisk(node *localcluster.Process) (reinstallDisk fu
 	}
 }
 
-func (cluster *fixture) restoreNodes(restoreID string, nodes ...*localcluster.Process) {
+func (cluster *fixture) restoreNodes(nodes []*localcluster.Process, flags ...string) {
 	var applying errgroup.Group
 	for _, node := range nodes {
-		cluster.setRestoreID(node, restoreID)
-		applying.Go(func() error {
-			_, err := cluster.runOnRepository(node.Name, "restore", "apply")
-			return err
-		})
+		applying.Go(func() error { return cluster.applyRestore(node, flags...) })
 	}
 	testutil.RequireNoError(cluster.t, applying.Wait())
 	cluster.startProcesses(nodes...)
@@ -219,8 +270,9 @@ func (cluster *fixture) commitTransaction(key string) {
 	testutil.Must(cluster.hospital.CommitBudget(cluster.t.Context(), &pomonav1.CommitBudgetRequest{Key: key}))
 }
 
-func (cluster *fixture) releaseTransaction(key string) {
-	testutil.Must(cluster.hospital.ReleaseBudget(cluster.t.Context(), &pomonav1.ReleaseBudgetRequest{Key: key}))
+func (cluster *fixture) mergeTokens(kept, duplicate client.Token) *pomonav1.GetBudgetResponse {
+	request := &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}
+	return testutil.Must(cluster.operator.MergePatients(cluster.t.Context(), request)).Budget
 }
 
 func (cluster *fixture) chargeLargeCost(key string, tokens []client.Token) {
@@ -287,17 +339,4 @@ func (cluster *fixture) startTraining() (cohort []client.Token) {
 	}
 	testutil.WaitUntil(t, "every agent has trained", func() bool { return trainedAgentCount.Load() == hospitalCount })
 	return cohort
-}
-
-// listRemainingUnits returns each shard's remaining allowances by slot, from which holds are subtracted.
-func (cluster *fixture) listRemainingUnits() [][]uint64 {
-	columns := make([][]uint64, cluster.Topology.ShardCount)
-	for shard := range columns {
-		for slotCount := 1; len(columns[shard]) < slotCount; {
-			request := &pomonav1.ListBudgetsRequest{Shard: uint32(shard), FirstSlot: uint32(len(columns[shard]))}
-			page := testutil.Must(cluster.operator.ListBudgets(cluster.t.Context(), request))
-			columns[shard], slotCount = append(columns[shard], page.RemainingUnits...), int(page.PatientCount)
-		}
-	}
-	return columns
 }

@@ -15,9 +15,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
-// The restores of a repository form one chain: each starts from the previous one, or from a backup of its ledger.
-// Otherwise two ledgers would assign the same indexes and version numbers.
-
 // SelectBackup returns the index with this ID. For an empty ID, that is the newest backup or applied restore.
 func SelectBackup(ctx context.Context, source repository.Repository, id string) (*statev1.BackupIndex, error) {
 	if id != "" {
@@ -40,51 +37,6 @@ func SelectBackup(ctx context.Context, source repository.Repository, id string) 
 	return nil, errors.New("the repository has no backup")
 }
 
-// selectRestoreSource is [SelectBackup], but refuses an index that is older than an applied restore.
-func selectRestoreSource(ctx context.Context, source repository.Repository, id string) (*statev1.BackupIndex, error) {
-	index, err := SelectBackup(ctx, source, id)
-	if err != nil {
-		return nil, err
-	}
-	if id == "" {
-		if err := checkUnrecordedRestores(ctx, source, index.Id); err != nil {
-			return nil, err
-		}
-	}
-	witnessesByID, err := source.ListApplied(ctx)
-	newestID := index.Id
-	for restoreID := range witnessesByID {
-		newestID = max(newestID, restoreID)
-	}
-	if newestID != index.Id {
-		return nil, fmt.Errorf("the ledger was restored after %s, and has since assigned indexes and versions: "+
-			"start from backup %s or a later one", index.Id, newestID)
-	}
-	return index, err
-}
-
-// isSecondVersionRestore reports whether version 2 prepared index. That release did not record whether it was applied.
-func isSecondVersionRestore(index *statev1.BackupIndex) bool {
-	return index.GetSourceId() != "" && len(index.Manifest) == 0
-}
-
-// checkUnrecordedRestores fails if a restore that follows selectedID may have been applied without a record.
-func checkUnrecordedRestores(ctx context.Context, source repository.Repository, selectedID string) error {
-	ids, err := source.ListIDs(ctx)
-	for _, id := range slices.Backward(ids[slices.Index(ids, selectedID)+1:]) {
-		index, err := source.ReadIndex(ctx, id)
-		if err != nil {
-			return err
-		}
-		if isSecondVersionRestore(index) {
-			return fmt.Errorf("version 2 prepared the restore %s after backup %s, and did not record whether it was applied: "+
-				"pass the ledger.restore_id with which the lost nodes ran as the ID if it is newer than that backup, and otherwise the backup's ID",
-				id, selectedID)
-		}
-	}
-	return err
-}
-
 // formatWitness names a node and the set of its cluster's first nodes.
 func formatWitness(settings *config.Ledger) string {
 	var nodeIDs []uint64
@@ -95,8 +47,8 @@ func formatWitness(settings *config.Ledger) string {
 	return fmt.Sprintf("%08x-node-%d", crc32.ChecksumIEEE(fmt.Append(nil, nodeIDs)), settings.NodeID)
 }
 
-// listAppliedNodes returns the IDs of the nodes that have applied restoreID, and the first nodes of their cluster.
-func listAppliedNodes(
+// ListAppliedNodes returns the IDs of the nodes that have applied restoreID, and the first nodes of their cluster.
+func ListAppliedNodes(
 	ctx context.Context, source repository.Repository, restoreID string,
 ) (nodeIDs []uint64, firstNodes []*pomonav1.LedgerNode, err error) {
 	witnessesByID, err := source.ListApplied(ctx)
@@ -112,29 +64,20 @@ func listAppliedNodes(
 	return nodeIDs, firstNodes, err
 }
 
-// checkRestoreUnused refuses a prepared restore that is not the newest index, or that anyone but the other nodes of
-// witness's cluster has applied. The node of configuration may apply it again while its peers show that nothing is committed.
-func checkRestoreUnused(
-	ctx context.Context, source repository.Repository, configuration *config.Config, restoreID, witness string,
-) error {
+const repeatedApplyAdvice = "If the restored cluster is serving, start this node empty with 'pomona ledger run'. " +
+	"If it cannot start, or after another loss, run 'pomona restore prepare' first"
+
+// checkRestoreUnused refuses a prepared restore that anyone but the other nodes of witness's cluster has applied. The node
+// of configuration may apply it again while its peers show that nothing is committed.
+func checkRestoreUnused(configuration *config.Config, witnesses []string, witness string) error {
 	clusterName, _, _ := strings.Cut(witness, "-")
-	isOtherCluster := func(other string) bool { return !strings.HasPrefix(other, clusterName) }
-	const advice = "If the restored cluster is serving, start this node empty with 'pomona ledger run'. " +
-		"If it cannot start, or after another loss, run 'pomona restore prepare', and set the restore_id that it prints"
-	ids, listErr := source.ListIDs(ctx)
-	witnessesByID, err := source.ListApplied(ctx)
-	switch err = errors.Join(listErr, err); {
-	case err != nil:
-		return err
-	case len(ids) > 0 && ids[len(ids)-1] != restoreID:
-		return fmt.Errorf("ledger.restore_id is %q, but the repository has the newer %s, so it could roll the ledger back. %s",
-			restoreID, ids[len(ids)-1], advice)
-	case slices.Contains(witnessesByID[restoreID], witness) && !ledgeridentity.IsAwaitedByPeers(configuration):
-		return fmt.Errorf("ledger.restore_id is %q, which this node has already applied, so it could roll the ledger back. "+
-			"If the restored cluster has never served, start all its other first nodes, and repeat this command. %s", restoreID, advice)
-	case slices.ContainsFunc(witnessesByID[restoreID], isOtherCluster):
-		return fmt.Errorf("ledger.restore_id is %q, which a node with other first nodes in ledger.nodes has applied, so this would "+
-			"be a second ledger: use that node's list, and add any further node afterwards with 'pomona node add'. %s", restoreID, advice)
+	switch restoreID := configuration.Ledger.RestoreID; {
+	case slices.Contains(witnesses, witness) && !ledgeridentity.IsAwaitedByPeers(configuration):
+		return fmt.Errorf("this node has already applied the restore %s, so it could roll the ledger back. If the restored cluster "+
+			"has never served, start all its other first nodes, and repeat this command. %s", restoreID, repeatedApplyAdvice)
+	case slices.ContainsFunc(witnesses, func(other string) bool { return !strings.HasPrefix(other, clusterName) }):
+		return fmt.Errorf("a node with other first nodes in ledger.nodes has applied the restore %s, so this would be a second ledger: "+
+			"use that node's list, and add any further node afterwards with 'pomona node add'. %s", restoreID, repeatedApplyAdvice)
 	}
 	return nil
 }

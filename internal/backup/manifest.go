@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -17,46 +15,29 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
-// adoptManifest moves configuration forward to the newest of the manifests in the backup's catalog and its index, so that a
+// AdoptManifest moves configuration forward to the newest of the manifests in the backup's catalog and its index, so that a
 // restore from an earlier manifest file undoes no revocation. It fails if the catalog has the digest of a still later one,
 // unless ignoresMissingManifest is true.
-func (snapshot snapshot) adoptManifest(ctx context.Context, configuration *config.Config, ignoresMissingManifest bool) error {
-	if err := checkDeployment(snapshot.index, configuration.Identity.GetManifest()); err != nil {
+func (snapshot Snapshot) AdoptManifest(ctx context.Context, configuration *config.Config, ignoresMissingManifest bool) error {
+	if err := checkDeploymentID(snapshot.Index.DeploymentId, configuration); err != nil {
 		return err
 	}
-	return snapshot.visitGroups(ctx, kindCatalog, func(_ context.Context, _ sharding.GroupID, space *repository.KeySpace) error {
+	return snapshot.VisitGroups(ctx, kindCatalog, func(_ context.Context, _ sharding.GroupID, space *repository.KeySpace) error {
 		opened, err := catalog.Open(space)
 		if err != nil {
 			return err
 		}
-		return adoptRecordedManifests(configuration, snapshot.index, opened.ReadManifest(0), opened.ListManifestDigests(), ignoresMissingManifest)
+		return adoptRecordedManifests(configuration, snapshot.Index, opened.ReadManifest(0), opened.ListManifestDigests(), ignoresMissingManifest)
 	})
 }
 
-// adoptPublishedManifests moves configuration forward to the newest manifest that a receipt of the gap has.
-func (snapshot snapshot) adoptPublishedManifests(configuration *config.Config, receiptDirectories []string) error {
-	earliestTime := time.UnixMilli(snapshot.index.StartTimeUnixMs).Add(-maxReceiptAge)
-	adoptReceipt := func(_ string, stored receipt.Receipt) error {
-		if stored.Details.Publication == nil || stored.Time.Before(earliestTime) {
-			return nil
-		}
-		return adoptGzipManifest(configuration, stored.Details.Publication.GzipManifest)
-	}
-	for _, directory := range receiptDirectories {
-		if err := receipt.ReadPublications(directory, configuration.Identity.GetManifest().DeploymentID.String(), adoptReceipt); err != nil {
-			return fmt.Errorf("read receipts: %w", err)
-		}
-	}
-	return nil
-}
-
-// adoptRecordedManifests is adoptManifest for a catalog that has storedFile, in gzip, and digests.
+// adoptRecordedManifests is AdoptManifest for a catalog that has storedFile, in gzip, and digests.
 func adoptRecordedManifests(
 	configuration *config.Config, index *statev1.BackupIndex, storedFile []byte, digests [][]byte, ignoresMissingManifest bool,
 ) error {
-	err := adoptGzipManifest(configuration, storedFile)
+	err := AdoptGzipManifest(configuration, storedFile)
 	if err == nil {
-		err = adoptGzipManifest(configuration, index.Manifest)
+		err = AdoptGzipManifest(configuration, index.Manifest)
 		// A backup's index has the file of the host that made it, where a manifest may have been pinned and later abandoned.
 		if errors.Is(err, identity.ErrForkedChain) && index.SourceId == "" &&
 			!contradictsDigests(configuration.Identity.GetManifest(), digests) {
@@ -87,8 +68,8 @@ func contradictsDigests(manifest *identity.Manifest, digests [][]byte) bool {
 	return false
 }
 
-// adoptGzipManifest does nothing if compressed is empty.
-func adoptGzipManifest(configuration *config.Config, compressed []byte) error {
+// AdoptGzipManifest does nothing if compressed is empty.
+func AdoptGzipManifest(configuration *config.Config, compressed []byte) error {
 	if len(compressed) == 0 {
 		return nil
 	}

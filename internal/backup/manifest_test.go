@@ -20,22 +20,21 @@ func TestRestoreWithAnEarlierManifestFileKeepsRevocations(t *testing.T) {
 	first, path := cluster.Deployment.GetManifest(), filepath.Join(cluster.Directory, "manifest.json")
 	second := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/ada"))
 	testutil.Must(cluster.operator.PublishManifest(t.Context(), &pomonav1.PublishManifestRequest{Manifest: second.EncodeJSON()}))
-	cluster.createBackup()
 	cluster.killProcesses(append(cluster.LedgerNodes, cluster.Trustees...)...)
 	cluster.operator.Close()
 	cluster.hospital.Close()
 	cluster.eraseDisks(cluster.LedgerNodes...)
 
-	// Manifest 3 follows the backup, and only the operator has it.
+	// Manifest 3 follows the loss, and only the operator has it.
 	testutil.RequireNoError(t, cluster.Deployment.AdoptManifest(second))
 	third := identitytest.SignSuccessor(t, cluster.Deployment, identitytest.RevokePrincipal("researcher/bob"))
 	// The order matters, because the second restore starts from the first.
 	for index, operatorFile := range [][]byte{first.EncodeJSON(), third.EncodeJSON()} {
 		expectedSequence := uint64(index + 2)
 		testutil.RequireNoError(t, os.WriteFile(path, operatorFile, 0o600))
-		cluster.setRestoreID(cluster.LedgerNodes[0], testutil.Must(cluster.prepareRestore("--unrecorded-share=0.01")).RestoreID)
+		testutil.Must(cluster.prepareRestore())
 		testutil.RequireNoError(t, os.WriteFile(path, first.EncodeJSON(), 0o600))
-		testutil.Must(cluster.runOnRepository("ledger-1", "restore", "apply"))
+		testutil.RequireNoError(t, cluster.applyRestore(cluster.LedgerNodes[0]))
 		if sequence := testutil.Must(config.ReadManifest(path)).Sequence; sequence != expectedSequence {
 			t.Errorf("the restored node has manifest %d, expected %d", sequence, expectedSequence)
 		}

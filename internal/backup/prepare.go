@@ -6,444 +6,278 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
-	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
-// probeTimeout bounds the wait for a node of the lost ledger.
-const probeTimeout = 3 * time.Second
+// Options are the operator's statements. The zero value restores an intact archive whose ledger has stopped.
+type Options struct {
+	// RehearsalLocation, if set, receives the result in place of the archive, which is then only read.
+	RehearsalLocation string
+	// FencesRunningLedger allows the restore although the ledger runs.
+	FencesRunningLedger bool
+	// LostLocations cannot be read, fenced or written. Every node that can reach one is destroyed or revoked.
+	LostLocations []string
+	// Bound is always charged. HasBound states that it covers whatever the archive lacks.
+	Bound    replay.Bound
+	HasBound bool
+	// WithdrawnDigests are further withdrawals, from hospitals' own records of consent.
+	WithdrawnDigests []patient.Digest
+	// IgnoresMissingManifest states that a manifest of which the catalog has only the digest never came into force.
+	IgnoresMissingManifest bool
+}
 
 // Report describes a prepared restore.
 type Report struct {
-	RestoreID    string `json:"restore_id"`
-	BackupID     string `json:"backup_id"`
-	PatientCount uint64 `json:"patient_count"`
-	// ChargedHoldCount counts the backup's holds, on each shard.
-	ChargedHoldCount int `json:"charged_hold_count"`
-	// ReplayedEnrollmentCount counts the receipts' patients whom the backup lacks, and RestoredPolicies names their
-	// policies that it lacks.
-	ReplayedEnrollmentCount int      `json:"replayed_enrollment_count"`
-	RestoredPolicies        []string `json:"restored_policies,omitempty"`
-	// ReplayedWithdrawalCount counts the tokens whose withdrawal the backup lacks.
-	ReplayedWithdrawalCount int `json:"replayed_withdrawal_count"`
-	// UnfinishedMergeCount counts the persons who are denied until the operator repeats their merges.
-	UnfinishedMergeCount int `json:"unfinished_merge_count"`
-	// NodesWithoutReceipts are the lost nodes whose receipts of API calls were not supplied.
-	NodesWithoutReceipts []uint64 `json:"nodes_without_receipts,omitempty"`
-	// PrecedesNodeReceipts is set for a backup of cluster version 2 or lower, whose nodes wrote no receipts.
-	PrecedesNodeReceipts bool `json:"precedes_node_receipts,omitempty"`
-	GapCounts
-	// ChargedShares is the share of the allowance that every patient is charged, by the policy's name.
-	ChargedShares map[string]float64 `json:"charged_shares"`
-	// LaterChargedShares is the highest such share for a patient who is enrolled after the restore.
-	LaterChargedShares map[string]float64 `json:"later_charged_shares"`
+	RestoreID string `json:"restore_id"`
+	// Locations have the prepared restore.
+	Locations []string `json:"locations"`
+	// EndTime is when the latest entry was archived.
+	EndTime time.Time `json:"end_time"`
+	replay.Summary
 }
 
-// preparation is the state of [Prepare]. Its steps run in order, each concurrently for the groups of one kind. A step
-// reads what earlier ones have set, and writes only its own group's element, charges, and report under reportMutex.
-type preparation struct {
-	backup    snapshot
-	worstCase WorstCase
-	prepared  *statev1.BackupIndex
-	writer    *repository.Writer
-	// caller is the actor of the replayed withdrawals in the access log.
-	caller  *statev1.Caller
-	access  *accessLog
-	charges gapCharges
-
-	tailsByGroup [][]auditTail
-	shards       []*shardEvidence
-	// appliedNodeIDs are the nodes that applied the backup, if that is a prepared restore.
-	appliedNodeIDs []uint64
-	// hasSoleVoter is set if a group of the backup has one voter.
-	hasSoleVoter bool
-	// The next fields are from the receipts. recentWithdrawals is by party.
-	receiptPolicies   []*pomonav1.Policy
-	unansweredUpdates []*pomonav1.Policy
-	mergeReceipts     []receipt.Receipt
-	stoppedStudies    []receipt.Details
-	nodeReceipts      []receipt.Receipt
-	transactions      []receipt.Transaction
-	recentWithdrawals map[string][]patient.Digest
-
-	reportMutex sync.Mutex // guards report
-	report      Report
-}
-
-// Prepare covers the gap of a backup, and adds the result to the repository as a prepared restore. It changes no
-// backup, so it may be repeated with better evidence. An empty backupID selects the newest backup or
-// applied restore. configuration may be of any role.
-func Prepare(
-	ctx context.Context, source repository.Repository, backupID string, configuration *config.Config,
-	evidence Evidence, worstCase WorstCase,
-) (report *Report, err error) {
-	err = source.WriteLocked(ctx, func(id string) error {
-		index, err := selectRestoreSource(ctx, source, backupID)
-		if err == nil {
-			report, err = writeRestore(ctx, snapshot{source, index}, id, configuration, evidence, worstCase)
-		}
-		return err
-	})
-	return report, err
-}
-
-func writeRestore(
-	ctx context.Context, backup snapshot, restoreID string, configuration *config.Config,
-	evidence Evidence, worstCase WorstCase,
-) (*Report, error) {
-	if err := backup.adoptPublishedManifests(configuration, evidence.ReceiptDirectories); err != nil {
-		return nil, err
+// Prepare ends the lost ledger's epoch, replays it, and stores the result as a new epoch. It may be interrupted or
+// repeated: until a node has applied a result, the next call starts from the same epoch. configuration may be of any role.
+func (origin *Origin) Prepare(ctx context.Context, configuration *config.Config, options Options) (*Report, error) {
+	if share := options.Bound.AllowanceShare; !(share >= 0 && share <= 1) {
+		return nil, fmt.Errorf("--unrecorded-share is %v, expected 0 to 1", share)
 	}
-	if err := backup.adoptManifest(ctx, configuration, evidence.IgnoresMissingManifest); err != nil {
-		return nil, err
-	}
-	source, index, manifest, now := backup.source, backup.index, configuration.Identity.GetManifest(), time.Now()
-	err := cmp.Or(backup.checkLayout(ctx), worstCase.checkBounds(time.UnixMilli(index.StartTimeUnixMs)))
+	view, err := origin.findEpoch(ctx, (*epochView).selectServed)
 	if err != nil {
 		return nil, err
 	}
-	prepared := &statev1.BackupIndex{
-		Id: restoreID, SourceId: index.Id, DeploymentId: index.DeploymentId, StartTimeUnixMs: now.UnixMilli(),
-		ShardCount: index.ShardCount, DecisionGroupCount: index.DecisionGroupCount, Manifest: manifest.EncodeGzip(),
+	if err := cmp.Or(checkDeploymentID(view.record.DeploymentId, configuration), origin.checkLocations(view, options)); err != nil {
+		return nil, err
 	}
-	state := &preparation{
-		backup: backup, worstCase: worstCase, prepared: prepared, writer: source.NewWriter(prepared, index),
-		caller: &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: now.UnixNano()},
-		report: Report{
-			RestoreID: prepared.Id, BackupID: index.Id,
-			ChargedShares: map[string]float64{}, LaterChargedShares: map[string]float64{},
-		},
-		shards: make([]*shardEvidence, index.ShardCount), recentWithdrawals: map[string][]patient.Digest{},
-	}
-	for _, runStep := range []func() error{
-		func() error { return state.loadAuditLogs(ctx, evidence.AuditLogPaths, manifest) },
-		func() (err error) {
-			state.access, err = readAccessLogs(evidence.AccessLogPaths, state.getBackupTime())
-			return err
-		},
-		func() error { return state.backup.visitGroups(ctx, kindShard, state.loadDirectory) },
-		state.checkFreeSlots,
-		func() error { return state.prepareCatalog(ctx, configuration, evidence) },
-		func() error { return state.backup.visitGroups(ctx, kindDecision, state.prepareDecisionGroup) },
-		func() error { return state.backup.visitGroups(ctx, kindShard, state.prepareShard) },
-	} {
-		if err := runStep(); err != nil {
+	if options.RehearsalLocation == "" {
+		if err := checkLedgerStopped(ctx, view, configuration, options); err != nil {
+			return nil, err
+		}
+		if view, err = origin.fenceEpoch(ctx, view, options); err != nil {
 			return nil, err
 		}
 	}
-	for id, units := range state.charges.sumCommonUnits(worstCase.getShareBillionths()) {
-		state.report.ChargedShares[state.charges.policies[id].Name] = state.computeShare(id, units)
-	}
-	state.report.GapCounts = state.charges.counts
-	_, err = state.writer.Commit(ctx)
-	return &state.report, err
-}
-
-func (state *preparation) getBackupTime() time.Time {
-	return time.UnixMilli(state.backup.index.StartTimeUnixMs)
-}
-
-func (state *preparation) computeShare(policyID int, units uint64) float64 {
-	return min(1, float64(units)/float64(max(1, state.charges.policies[policyID].CapacityUnits)))
-}
-
-// openShard enters version 3, in whose format prior spend is replayed. A restored cluster starts at a version no lower.
-func openShard(id sharding.GroupID, space *repository.KeySpace) (*budget.Shard, error) {
-	if !versioned.HasEntered(space, clusterversion.Third) {
-		versioned.WriteVersion(space, clusterversion.Third)
-	}
-	return budget.Open(id.GetIndex(), space)
-}
-
-func (state *preparation) loadDirectory(_ context.Context, id sharding.GroupID, space *repository.KeySpace) error {
-	shard, err := openShard(id, space)
-	if err == nil {
-		state.shards[id.GetIndex()] = &shardEvidence{
-			backup: shard.GetDirectory(), studyNames: shard.ListStudyNames(), enrollments: map[patient.Digest]*lostEnrollment{},
-			digestsBySlot: map[uint32]patient.Digest{}, withdrawn: map[patient.Digest]bool{},
-		}
-	}
-	return err
-}
-
-func (state *preparation) prepareCatalog(ctx context.Context, configuration *config.Config, evidence Evidence) error {
-	prepare := func(ctx context.Context, id sharding.GroupID, space *repository.KeySpace) error {
-		opened, err := catalog.Open(space)
-		if err != nil {
-			return err
-		}
-		placed, err := readPlacement(opened)
-		if err != nil {
-			return err
-		}
-		state.hasSoleVoter = slices.ContainsFunc(placed.GetGroups(), func(group *statev1.GroupPlacement) bool { return len(group.Voters) == 1 })
-		policies, lostNodes := opened.PrepareRestore()
-		state.charges.policies, state.charges.backupPolicyCount = policies, len(policies)
-		index := state.backup.index
-		if state.prepared.LostNodes = lostNodes; len(lostNodes) == 0 && index.SourceId != "" {
-			state.prepared.LostNodes = index.LostNodes
-		}
-		state.report.PrecedesNodeReceipts = isSecondVersionRestore(index) ||
-			index.SourceId == "" && !versioned.HasEntered(space, clusterversion.Third)
-		var firstNodes []*pomonav1.LedgerNode
-		if state.appliedNodeIDs, firstNodes, err = listAppliedNodes(ctx, state.backup.source, index.Id); err != nil {
-			return err
-		}
-		if err := state.checkReplacedNodesStopped(ctx, configuration); err != nil {
-			return err
-		}
-		if len(firstNodes) > 0 {
-			// The source has the nodes of the cluster that it replaced, of which only the removed ones are kept.
-			for _, node := range state.prepared.LostNodes {
-				if node.State == placement.Removed && placement.FindNode(firstNodes, node.Id) == nil {
-					firstNodes = append(firstNodes, node)
-				}
-			}
-			state.prepared.LostNodes = firstNodes
-		}
-		if err := state.checkNodesStopped(ctx, configuration, state.prepared.LostNodes); err != nil {
-			return err
-		}
-		if err := state.loadPatientRecords(ctx, opened, evidence, configuration.Identity.GetManifest()); err != nil {
-			return err
-		}
-		if err := state.replayNodeUpdates(ctx, configuration, opened); err != nil {
-			return err
-		}
-		return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
-	}
-	return state.backup.visitGroups(ctx, kindCatalog, prepare)
-}
-
-// checkNodesStopped refuses to copy a ledger that still runs, which would give each patient two allowances.
-func (state *preparation) checkNodesStopped(ctx context.Context, configuration *config.Config, nodes []*pomonav1.LedgerNode) error {
-	addresses, memberCount := slices.Clone(configuration.LedgerAddresses), 0
-	for _, node := range nodes {
-		if node.State == placement.Removed {
-			continue
-		}
-		if memberCount++; !slices.Contains(addresses, node.Address) {
-			addresses = append(addresses, node.Address)
-		}
-	}
-	pausedAddresses, err := probeAddresses(ctx, configuration, addresses)
+	target, err := origin.selectTarget(ctx, view, options)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// One node of several is no majority of a replicated group.
-	if len(pausedAddresses) > 1 || len(pausedAddresses) == 1 && (memberCount == 1 || state.hasSoleVoter) {
-		return fmt.Errorf("%s accepted a connection but did not answer, as a paused or slow ledger node does: "+
-			"end each process, or disconnect its machine, before a restore", strings.Join(pausedAddresses, ", "))
-	}
-	return nil
-}
-
-// probeAddresses fails if a ledger node answers at one of addresses. It returns those whose handshake timed out.
-func probeAddresses(ctx context.Context, configuration *config.Config, addresses []string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var probes errgroup.Group
-	dialer, pausedAddresses := configuration.NewDialer(), make([]string, len(addresses))
-	for position, address := range addresses {
-		probes.Go(func() error {
-			connection, err := dialer.DialTLS(ctx, address, transport.Peer{Role: identity.RoleLedger})
-			if err == nil {
-				_ = connection.Close()
-				return fmt.Errorf("a ledger node is running at %s: stop every node before a restore", address)
-			}
-			if errors.Is(err, transport.ErrHandshake) && errors.Is(err, context.DeadlineExceeded) {
-				pausedAddresses[position] = address
-			}
-			return nil
-		})
-	}
-	err := probes.Wait()
-	return slices.DeleteFunc(pausedAddresses, func(address string) bool { return address == "" }), err
-}
-
-func (state *preparation) loadPatientRecords(
-	ctx context.Context, restored *catalog.Catalog, evidence Evidence, manifest *identity.Manifest,
-) error {
-	if err := state.loadReceipts(evidence, manifest); err != nil {
-		return err
-	}
-	if err := state.restorePolicies(restored); err != nil {
-		return err
-	}
-	if len(state.charges.policies) == 0 {
-		return fmt.Errorf("backup %s has no policy, and so no patient or study to restore", state.backup.index.Id)
-	}
-	state.resolveEnrollments()
-	if err := state.joinPersons(restored); err != nil {
-		return err
-	}
-	if err := state.loadWithdrawals(restored, evidence.WithdrawnDigests); err != nil {
-		return err
-	}
-	return state.loadPersons(ctx, restored)
-}
-
-func (state *preparation) loadAuditLogs(ctx context.Context, paths []string, manifest *identity.Manifest) error {
-	recordCounts := make([]uint64, state.backup.index.DecisionGroupCount)
-	countRecords := func(_ context.Context, id sharding.GroupID, space *repository.KeySpace) error {
-		group, err := decision.Open(id.GetIndex(), space)
-		if err == nil {
-			recordCounts[id.GetIndex()] = group.GetHistoryLength()
-		}
-		return err
-	}
-	if err := state.backup.visitGroups(ctx, kindDecision, countRecords); err != nil {
-		return err
-	}
-	state.tailsByGroup = make([][]auditTail, len(recordCounts))
-	for _, path := range paths {
-		tails, err := readAuditTails(path, manifest, recordCounts)
+	var report *Report
+	err = runWithScratchSpace(ctx, func(ctx context.Context, load replay.LoadFunc) error {
+		ledger, coverage, err := origin.replayEpoch(ctx, view, load)
 		if err != nil {
 			return err
 		}
-		for group, tail := range tails {
-			state.tailsByGroup[group] = append(state.tailsByGroup[group], tail)
+		if missing := append(view.listFailures(), coverage.Missing...); len(missing) > 0 && !options.HasBound {
+			return newMissingBoundError(missing, coverage)
 		}
-	}
-	return nil
-}
-
-func (state *preparation) prepareDecisionGroup(
-	ctx context.Context, id sharding.GroupID, space *repository.KeySpace,
-) error {
-	group, err := decision.Open(id.GetIndex(), space)
-	if err != nil {
+		report, err = writeRestore(ctx, view, target, ledger, coverage, configuration, options)
 		return err
-	}
-	restorer, recordedUnixMs := decision.NewRestorer(group), state.backup.index.StartTimeUnixMs
-	restorer.FindAccessRecord = state.access.findAccessRecord
-	for _, tail := range state.tailsByGroup[id.GetIndex()] {
-		if err := state.appendTail(restorer, tail); err != nil {
-			return fmt.Errorf("%s: %w", tail.path, err)
-		}
-		recordedUnixMs = max(recordedUnixMs, tail.exportUnixMs)
-	}
-	for _, name := range state.listChargingStudies(id) {
-		restorer.ReserveStudyName(name)
-	}
-	layout := sharding.Layout{DecisionGroupCount: int(state.backup.index.DecisionGroupCount)}
-	for _, reserved := range state.transactions {
-		if layout.GetDecisionGroup(reserved.Key) == id {
-			transactionID := &pomonav1.TransactionID{Hospital: reserved.Hospital, Key: reserved.Key}
-			restorer.ReserveTransactionKey(transactionID, reserved.RequestDigest, reserved.OpenTimeUnixMs)
-		}
-	}
-	recordedTime := time.UnixMilli(recordedUnixMs)
-	if state.worstCase.LossTime.Before(recordedTime) {
-		return state.worstCase.newEarlyLossError(recordedTime)
-	}
-	saltKey := make([]byte, decision.SaltKeySize)
-	rand.Read(saltKey)
-	ownersByStudy := map[string]string{}
-	err = restorer.Finish(state.report.RestoreID, saltKey, func(study *pomonav1.Study) (uint64, []uint64, error) {
-		spec, err := studyspec.Parse(study.Spec)
-		if err != nil {
-			return 0, nil, err
-		}
-		ownersByStudy[spec.GetName()] = study.Owner
-		roundCount := state.worstCase.boundRoundCount(spec, study.CurrentRound, recordedTime)
-		passedCount := state.worstCase.boundPassedRoundCount(spec, study.CurrentRound, roundCount, recordedTime)
-		costUnits, err := state.charges.addSkippedRounds(spec, study.SpentUnits, roundCount, passedCount)
-		return passedCount, costUnits, err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, stop := range state.stoppedStudies {
-		if stop.Researcher == "" || stop.Researcher == ownersByStudy[stop.StoppedStudy] {
-			restorer.StopStudy(stop.StoppedStudy)
-		}
-	}
-	group.Flush()
-	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
+	return report, nil
 }
 
-// listChargingStudies returns the sorted studies of a decision group that the shards' backups name.
-func (state *preparation) listChargingStudies(id sharding.GroupID) (names []string) {
-	for _, shard := range state.shards {
-		for _, name := range shard.studyNames {
-			if getLayout(state.backup.index).GetDecisionGroup(name) == id {
-				names = append(names, name)
+func (origin *Origin) isLost(name string, options Options) bool {
+	return slices.ContainsFunc(options.LostLocations, func(lost string) bool {
+		return lost == name || normalizeLocation(lost) == origin.resolveLocation(name)
+	})
+}
+
+// checkLocations refuses a failed location that the operator has not given up. It may have the only copy of a write.
+func (origin *Origin) checkLocations(view *epochView, options Options) error {
+	for _, name := range slices.Sorted(maps.Keys(view.failures)) {
+		if !origin.isLost(name, options) {
+			return fmt.Errorf("%w\nIt may have the only copy of the ledger's last calls: mount or reconnect it, and repeat the command. "+
+				"If it is lost for good, destroy or revoke every old ledger node, and pass --lost-location %s", view.failures[name], origin.resolveLocation(name))
+		}
+	}
+	return nil
+}
+
+func (origin *Origin) selectKeptLocations(view *epochView, options Options) []archive.Location {
+	return slices.DeleteFunc(slices.Clone(view.Locations), func(location archive.Location) bool { return origin.isLost(location.Name, options) })
+}
+
+// fenceEpoch fences the epoch of view and the restores that were prepared from it, and returns a view that was read after
+// every location had those fences. Until then the ledger can add a location, and a node can apply such a restore.
+func (origin *Origin) fenceEpoch(ctx context.Context, view *epochView, options Options) (*epochView, error) {
+	type fence struct{ location, epoch string }
+	for isWritten := map[fence]bool{}; ; {
+		writtenCount := len(isWritten)
+		for _, location := range origin.selectKeptLocations(view, options) {
+			for _, epoch := range view.listEpochs() {
+				if epoch < view.Epoch || isWritten[fence{location.Name, epoch}] {
+					continue
+				}
+				if err := location.WriteFence(ctx, epoch); err != nil {
+					return nil, fmt.Errorf("write the fence: %w\nMake it writable, and repeat the command", err)
+				}
+				isWritten[fence{location.Name, epoch}] = true
 			}
 		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-func (state *preparation) appendTail(restorer *decision.Restorer, tail auditTail) error {
-	for _, record := range tail.records {
-		isNew, err := restorer.AppendRecord(record)
-		if err != nil {
-			return err
+		if len(isWritten) == writtenCount {
+			return view, nil
 		}
-		if outcome := record.Outcome; isNew && outcome.State == pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED {
-			state.charges.addCommit(outcome, state.access.findChargedPatients(outcome))
+		var err error
+		if view, err = origin.findEpoch(ctx, (*epochView).selectServed); err != nil {
+			return nil, err
+		}
+		if err := origin.checkLocations(view, options); err != nil {
+			return nil, err
 		}
 	}
-	return restorer.CheckHead(tail.head)
 }
 
-func (state *preparation) prepareShard(ctx context.Context, id sharding.GroupID, space *repository.KeySpace) error {
-	number := id.GetIndex()
-	shard, err := openShard(id, space)
+// selectTarget returns the new epoch, with the locations that will have it.
+func (origin *Origin) selectTarget(ctx context.Context, view *epochView, options Options) (target archive.Archive, err error) {
+	target = archive.Archive{Key: view.Key, Epoch: newEpochAfter(view.selectNewest().Epoch), Locations: origin.selectKeptLocations(view, options)}
+	if len(target.Locations) == 0 {
+		target.Locations = []archive.Location{origin.location}
+	}
+	if options.RehearsalLocation != "" || ledgeridentity.IsRehearsal(view.Epoch) {
+		target.Epoch += ledgeridentity.RehearsalSuffix
+	}
+	if options.RehearsalLocation == "" {
+		return target, nil
+	}
+	name := normalizeLocation(options.RehearsalLocation)
+	if target.Locations, err = archive.OpenLocations(name); err != nil {
+		return target, fmt.Errorf("--rehearsal: %w", err)
+	}
+	target.Key = origin.Key
+	control, err := target.Locations[0].ReadControl(ctx, target.Key)
+	if err == nil && (len(control.Records) > 0 || name == origin.location.Name || origin.isListed(view.record, name)) {
+		err = fmt.Errorf("--rehearsal is %s, which has an archive or the backups, expected a new location", name)
+	}
+	return target, err
+}
+
+// newEpochAfter returns a new restore ID that sorts after earlier, even if this machine's clock is behind.
+func newEpochAfter(earlier string) string {
+	const layout = "20060102-150405"
+	earlierTime, _ := time.Parse(layout, earlier[:min(len(earlier), len(layout))])
+	if id := repository.NewID(time.Now()); id > earlier {
+		return id
+	}
+	return repository.NewID(earlierTime.Add(time.Second))
+}
+
+func (origin *Origin) replayEpoch(ctx context.Context, view *epochView, load replay.LoadFunc) (*replay.Ledger, replay.Coverage, error) {
+	source, err := replay.NewArchiveSource(ctx, view.Archive, origin.listBackupSnapshots(ctx, view.record), load)
 	if err != nil {
-		return err
+		return nil, replay.Coverage{}, err
 	}
-	holdCount := shard.ChargeHolds()
-	// The charges precede the prior spend, so that what exceeds the allowance is recorded as an excess of the latter.
-	gap := state.planGap(number)
-	if err := shard.CoverGap(gap); err != nil {
-		return err
+	ledger, err := replay.Replay(ctx, source, view.getLayout(), runtime.GOMAXPROCS(0))
+	return ledger, source.GetCoverage(), err
+}
+
+func getEndTime(coverage replay.Coverage) time.Time {
+	return time.UnixMilli(slices.Max(slices.Collect(maps.Values(coverage.EndTimesUnixMs)))).UTC()
+}
+
+func newMissingBoundError(missing []error, coverage replay.Coverage) error {
+	var endTimes strings.Builder
+	for _, id := range slices.Sorted(maps.Keys(coverage.EndTimesUnixMs)) {
+		fmt.Fprintf(&endTimes, "\n  %s: %s", id, time.UnixMilli(coverage.EndTimesUnixMs[id]).UTC().Format(time.RFC3339))
 	}
-	withdrawalCount := 0
-	for digest := range state.shards[number].withdrawn {
-		if shard.ReplayWithdrawal(digest, state.caller) {
-			withdrawalCount++
+	return fmt.Errorf("%w\nThe readable log of each group ends at:%s\nRecover what is missing, or bound what the ledger did after "+
+		"those times with --unrecorded-share, --unrecorded-patients and --unrecorded-rounds", errors.Join(missing...), &endTimes)
+}
+
+// writeRestore applies the restore commands, and stores their result in target. The record is last, so that an interrupted
+// call leaves nothing that a node can apply.
+func writeRestore(
+	ctx context.Context, view *epochView, target archive.Archive, ledger *replay.Ledger, coverage replay.Coverage,
+	configuration *config.Config, options Options,
+) (*Report, error) {
+	catalog := ledger.GetCatalog()
+	earlier := &statev1.BackupIndex{Id: cmp.Or(view.Epoch, "archive"), SourceId: view.Epoch, Manifest: view.record.GetRestore().GetManifest()}
+	err := adoptRecordedManifests(configuration, earlier, catalog.ReadManifest(0), catalog.ListManifestDigests(), options.IgnoresMissingManifest)
+	if err != nil {
+		return nil, err
+	}
+	result, err := ledger.Restore(ctx, replay.Plan{
+		RestoreID: target.Epoch, UnarchivedBillionths: coverage.UnarchivedBillionths, Secret: []byte(rand.Text() + rand.Text()),
+		Bound: options.Bound, WithdrawnDigests: options.WithdrawnDigests,
+		Caller: &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: time.Now().UnixNano()},
+	})
+	if err != nil {
+		return nil, err
+	}
+	record := &statev1.ArchiveRecord{
+		Epoch: target.Epoch, ParentEpoch: view.Epoch, DeploymentId: view.record.DeploymentId, LedgerId: view.record.LedgerId,
+		ShardCount: view.record.ShardCount, DecisionGroupCount: view.record.DecisionGroupCount,
+		Settings: makeSettings(0, listLocationNames(target.Locations)),
+	}
+	if record.Restore, err = describeLostCluster(ctx, view, result.LostPlacement); err != nil {
+		return nil, err
+	}
+	record.Restore.Manifest = configuration.Identity.GetManifest().EncodeGzip()
+	if options.RehearsalLocation != "" {
+		record.LedgerId, record.Restore.RequiresNaming = uint64(identity.NewLedgerID()), true
+	} else if len(options.LostLocations) > 0 {
+		if err := checkNodesStopped(ctx, configuration, record.Restore.LostNodes); err != nil {
+			return nil, err
 		}
 	}
-	// A value that may precede a merge is added to the other tokens' values, which is the worse case.
-	for _, declared := range state.shards[number].declarations {
-		shard.RestoreDeclaration(declared)
+	if err := writeSnapshots(ctx, target, result.Stores); err != nil {
+		return nil, err
 	}
-	unfinishedMergeCount := state.replayMerges(number, shard)
-	shard.Flush()
-	state.reportMutex.Lock()
-	state.report.PatientCount += shard.CountPatients()
-	state.report.ReplayedEnrollmentCount += len(gap.LostPatients)
-	for id, units := range gap.Record.UnitsByPolicy {
-		name := state.charges.policies[id].Name
-		state.report.LaterChargedShares[name] = max(state.report.LaterChargedShares[name], state.computeShare(id, units))
+	report := &Report{target.Epoch, listLocationNames(target.Locations), getEndTime(coverage), result.Summary}
+	return report, target.WriteRecord(ctx, record)
+}
+
+// describeLostCluster takes the nodes from lost, which is nil if the epoch of view was applied and never ran.
+func describeLostCluster(ctx context.Context, view *epochView, lost *statev1.Placement) (*statev1.RestoredCluster, error) {
+	cluster := &statev1.RestoredCluster{LostNodes: lost.GetNodes(), RequiresNaming: lost.GetRequiresNaming()}
+	if settings := lost.GetArchive(); settings != nil {
+		cluster.MaxUnarchivedBillionths = &settings.MaxUnarchivedBillionths
 	}
-	state.report.ChargedHoldCount += holdCount
-	state.report.ReplayedWithdrawalCount += withdrawalCount
-	state.report.UnfinishedMergeCount += unfinishedMergeCount
-	state.reportMutex.Unlock()
-	return state.writer.WriteGroup(ctx, uint32(id), space.CopyPairs)
+	if earlier := view.record.Restore; lost == nil && earlier != nil {
+		cluster.RequiresNaming, cluster.MaxUnarchivedBillionths = earlier.RequiresNaming, earlier.MaxUnarchivedBillionths
+		for _, location := range view.Locations {
+			_, firstNodes, err := ListAppliedNodes(ctx, repository.Repository{Store: location.Store, Key: view.Key}, getWitnessID(view.Epoch))
+			if err != nil {
+				return nil, err
+			} else if len(firstNodes) > 0 {
+				cluster.LostNodes = firstNodes
+			}
+		}
+		cluster.LostNodes = AppendRemovedNodes(cluster.LostNodes, earlier.LostNodes)
+	}
+	return cluster, nil
+}
+
+func writeSnapshots(ctx context.Context, target archive.Archive, stores map[sharding.GroupID]statestore.Store) error {
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(runtime.GOMAXPROCS(0))
+	for id, store := range stores {
+		writes.Go(func() error {
+			snapshot := &statev1.ArchiveSnapshot{
+				Group: &statev1.GroupBackup{GroupId: uint32(id)}, Index: archive.ImportedIndex, TimeUnixMs: time.Now().UnixMilli(),
+			}
+			_, err := target.WriteSnapshot(ctx, snapshot, nil, func(addPair repository.AddPairFunc) error { return repository.CopyPairs(store, addPair) })
+			return err
+		})
+	}
+	return writes.Wait()
 }

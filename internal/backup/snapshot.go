@@ -29,26 +29,27 @@ const (
 	kindDecision = pomonav1.GroupKind_GROUP_KIND_DECISION
 )
 
-// snapshot is one backup or prepared restore in its repository.
-type snapshot struct {
-	source repository.Repository
-	index  *statev1.BackupIndex
+// Snapshot is one backup, or a prepared restore of version 2 or 3, in its repository.
+type Snapshot struct {
+	Source repository.Repository
+	Index  *statev1.BackupIndex
 }
 
-type visitGroupFunc func(context.Context, sharding.GroupID, *repository.KeySpace) error
+// VisitGroupFunc receives one group of a backup. Its writes stay in memory.
+type VisitGroupFunc func(context.Context, sharding.GroupID, *repository.KeySpace) error
 
-// visitGroups calls visit concurrently for each group of one kind. It refuses a group of a later release.
-func (snapshot snapshot) visitGroups(ctx context.Context, kind pomonav1.GroupKind, visit visitGroupFunc) error {
+// VisitGroups calls visit concurrently for each group of one kind. It refuses a group of a later release.
+func (snapshot Snapshot) VisitGroups(ctx context.Context, kind pomonav1.GroupKind, visit VisitGroupFunc) error {
 	visits, ctx := errgroup.WithContext(ctx)
 	visits.SetLimit(runtime.GOMAXPROCS(0))
-	for _, group := range snapshot.index.Groups {
+	for _, group := range snapshot.Index.Groups {
 		id := sharding.GroupID(group.GroupId)
 		if id.GetKind() != kind {
 			continue
 		}
 		visits.Go(func() (err error) {
 			readErr := storage.CatchFailure(func() {
-				space := snapshot.source.OpenKeySpace(ctx, group)
+				space := snapshot.Source.OpenKeySpace(ctx, group)
 				if _, err = versioned.ReadVersion(space); err == nil {
 					err = visit(ctx, id, space)
 				}
@@ -67,7 +68,7 @@ func (snapshot snapshot) visitGroups(ctx context.Context, kind pomonav1.GroupKin
 func Verify(ctx context.Context, source repository.Repository, index *statev1.BackupIndex) (uint64, error) {
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(runtime.GOMAXPROCS(0))
-	reads.Go(func() error { return snapshot{source, index}.checkLayout(readCtx) })
+	reads.Go(func() error { return Snapshot{source, index}.CheckLayout(readCtx) })
 	for _, chunk := range repository.ListChunks(index) {
 		reads.Go(func() error {
 			_, err := source.ReadChunk(readCtx, chunk)
@@ -77,34 +78,35 @@ func Verify(ctx context.Context, source repository.Repository, index *statev1.Ba
 	if err := reads.Wait(); err != nil {
 		return 0, err
 	}
-	return snapshot{source, index}.openAllGroups(ctx)
+	return Snapshot{source, index}.openAllGroups(ctx)
 }
 
-// checkLayout fails unless the backup has every group that its catalog has placed. A prepared restore has no
+// CheckLayout fails unless the backup has every group that its catalog has placed. A prepared restore has no
 // placement.
-func (snapshot snapshot) checkLayout(ctx context.Context) error {
-	check := func(_ context.Context, _ sharding.GroupID, space *repository.KeySpace) error {
-		opened, err := catalog.Open(space)
-		if err != nil {
-			return err
-		}
-		placed, err := readPlacement(opened)
-		if err != nil {
-			return err
-		}
-		if placedCount := len(placed.GetGroups()); placedCount > len(snapshot.index.Groups) {
-			return fmt.Errorf("the backup %w: it has %d of the ledger's %d groups, because ledger.shard_count or "+
-				"ledger.decision_group_count in the configuration of 'backup create' is not the cluster's",
-				repository.ErrCorrupt, len(snapshot.index.Groups), placedCount)
-		}
-		return nil
+func (snapshot Snapshot) CheckLayout(ctx context.Context) error {
+	placed, err := snapshot.readPlacement(ctx)
+	if placedCount := len(placed.GetGroups()); placedCount > len(snapshot.Index.Groups) {
+		return fmt.Errorf("the backup %w: it has %d of the ledger's %d groups, because ledger.shard_count or "+
+			"ledger.decision_group_count in the configuration of 'backup create' is not the cluster's",
+			repository.ErrCorrupt, len(snapshot.Index.Groups), placedCount)
 	}
-	return snapshot.visitGroups(ctx, kindCatalog, check)
+	return err
 }
 
-func (snapshot snapshot) openAllGroups(ctx context.Context) (uint64, error) {
+func (snapshot Snapshot) readPlacement(ctx context.Context) (placed *statev1.Placement, err error) {
+	err = snapshot.VisitGroups(ctx, kindCatalog, func(_ context.Context, _ sharding.GroupID, space *repository.KeySpace) error {
+		opened, err := catalog.Open(space)
+		if err == nil {
+			placed, err = ReadPlacement(opened)
+		}
+		return err
+	})
+	return placed, err
+}
+
+func (snapshot Snapshot) openAllGroups(ctx context.Context) (uint64, error) {
 	var patientCount atomic.Uint64
-	for kind, open := range map[pomonav1.GroupKind]visitGroupFunc{
+	for kind, open := range map[pomonav1.GroupKind]VisitGroupFunc{
 		kindCatalog: func(_ context.Context, _ sharding.GroupID, space *repository.KeySpace) error {
 			_, err := catalog.Open(space)
 			return err
@@ -121,15 +123,15 @@ func (snapshot snapshot) openAllGroups(ctx context.Context) (uint64, error) {
 			return err
 		},
 	} {
-		if err := snapshot.visitGroups(ctx, kind, open); err != nil {
+		if err := snapshot.VisitGroups(ctx, kind, open); err != nil {
 			return 0, err
 		}
 	}
 	return patientCount.Load(), nil
 }
 
-// readPlacement returns nil for the catalog of a prepared restore.
-func readPlacement(opened *catalog.Catalog) (*statev1.Placement, error) {
+// ReadPlacement returns nil for the catalog of a prepared restore.
+func ReadPlacement(opened *catalog.Catalog) (*statev1.Placement, error) {
 	query := &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_GetPlacement{GetPlacement: &statev1.GetPlacement{}}}
 	var result statev1.CatalogResult
 	err := proto.Unmarshal(opened.Query(statestore.Marshal(query)), &result)

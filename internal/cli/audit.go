@@ -79,7 +79,9 @@ moved, if a round lacks the trustees' signatures, or if a model was released wit
 				return app.printAuditSummary("The copy is intact.", summary)
 			}
 			conclusion = "The cluster's log is intact, and continues the copy."
-			summary, err = copyVerifier.VerifyContinuation(ctx, session)
+			summary, err = copyVerifier.VerifyContinuation(ctx, session, func(visit audit.VisitFunc) error {
+				return readAuditFile(arguments[0], visit)
+			})
 		}
 		if err == nil {
 			err = summary.CheckAccess(session.principal.Role)
@@ -100,15 +102,22 @@ moved, if a round lacks the trustees' signatures, or if a model was released wit
 	return command
 }
 
-func verifyAuditFile(path string, manifest *identity.Manifest) (*audit.Verifier, audit.Summary, error) {
+func readAuditFile(path string, visit audit.VisitFunc) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, audit.Summary{}, err
+		return err
 	}
 	defer file.Close()
+	if err := audit.ReadLog(file, visit); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func verifyAuditFile(path string, manifest *identity.Manifest) (*audit.Verifier, audit.Summary, error) {
 	verifier := audit.NewVerifier(manifest)
-	if err := audit.ReadLog(file, verifier.VerifyLine); err != nil {
-		return nil, audit.Summary{}, fmt.Errorf("%s: %w", path, err)
+	if err := readAuditFile(path, verifier.VerifyLine); err != nil {
+		return nil, audit.Summary{}, err
 	}
 	summary, err := verifier.Finish()
 	if err != nil {

@@ -38,9 +38,11 @@ type budgetResult struct {
 	// Merge is set for a merged token. Its amounts are part of PriorSpend or ExcessPriorSpend.
 	Merge *mergeSummary `json:"merge,omitempty"`
 	// These three add up to Committed.
-	PriorSpend         renyiValue         `json:"prior_spend"`
-	DirectTransactions renyiValue         `json:"direct_transactions"`
-	Studies            []studySpendResult `json:"studies"`
+	PriorSpend         renyiValue `json:"prior_spend"`
+	DirectTransactions renyiValue `json:"direct_transactions"`
+	// Restores is the part of DirectTransactions that restores charged.
+	Restores renyiValue         `json:"restores,omitzero"`
+	Studies  []studySpendResult `json:"studies"`
 }
 
 type studySpendResult struct {
@@ -123,6 +125,7 @@ func newBudgetResult(budget *pomonav1.GetBudgetResponse) (budgetResult, error) {
 		IsProvisional: budget.GetProvisional(), ConsentWithdrawn: budget.GetConsentWithdrawn(),
 		PriorSpend:         renyiValue(statement.GetPriorSpendUnits()),
 		DirectTransactions: renyiValue(statement.GetDirectTransactionUnits()),
+		Restores:           renyiValue(statement.GetRestoreUnits()),
 		Studies: convertAll(statement.GetStudies(), func(spend *pomonav1.StudySpend) studySpendResult {
 			return studySpendResult{
 				Study: spend.Study, RoundCount: spend.RoundCount,
@@ -149,6 +152,9 @@ func (result budgetResult) printText(writer io.Writer) {
 	}
 	if result.DirectTransactions > 0 {
 		fmt.Fprintf(writer, "  direct transactions\t%s\n", result.DirectTransactions.formatAsSpend())
+	}
+	if result.Restores > 0 {
+		fmt.Fprintf(writer, "    of which restores\t%s\n", result.Restores.formatAsSpend())
 	}
 	for _, spend := range result.Studies {
 		if spend.Study == "" {

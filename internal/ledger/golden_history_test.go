@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
@@ -16,31 +14,20 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-// restoreSoleNode replaces the node's data directory by a restore of its backup, and returns the restore's ID.
+// restoreSoleNode replaces the node's data directory by a restore of its archive, and returns the restore's ID.
 func (f *fixture) restoreSoleNode(configPath string) string {
-	repository, key := f.t.TempDir(), filepath.Join(f.t.TempDir(), "backup.key")
-	runCommand := func(arguments ...string) []byte {
-		command := exec.CommandContext(f.ctx, clustertest.BuildBinary(f.t), arguments...)
+	runRestore := func(step string) []byte {
+		command := exec.CommandContext(f.ctx, clustertest.BuildBinary(f.t), "restore", step, "--json", "--config", configPath)
 		command.Stderr = f.t.Output()
 		return testutil.Must(command.Output())
 	}
-	runCommand("backup", "keygen", key)
-	runCommand("backup", "create", "--config", configPath, "--repository", repository, "--key", key)
 	f.StopNodes(1)
+	testutil.RequireNoError(f.t, os.RemoveAll(f.Configs[0].Server.DataDirectory))
 	var report struct {
 		RestoreID string `json:"restore_id"`
 	}
-	parties := []string{"_operator"}
-	for _, hospital := range f.Configs[0].Identity.GetManifest().Hospitals {
-		parties = append(parties, hospital.Name)
-	}
-	testutil.RequireNoError(f.t, json.Unmarshal(runCommand("restore", "prepare", "--json",
-		"--config", filepath.Join(filepath.Dir(configPath), "admin.toml"), "--repository", repository, "--key", key,
-		"--no-receipts-from", strings.Join(parties, ","), "--unrecorded-share", "0.01", "--unrecorded-patients", "0"), &report))
-	text := strings.Replace(string(testutil.Must(os.ReadFile(configPath))), "[ledger]\n", fmt.Sprintf("[ledger]\nrestore_id = %q\n", report.RestoreID), 1)
-	testutil.RequireNoError(f.t, os.WriteFile(configPath, []byte(text), 0o600))
-	testutil.RequireNoError(f.t, os.RemoveAll(f.Configs[0].Server.DataDirectory))
-	runCommand("restore", "apply", "--config", configPath, "--repository", repository, "--key", key)
+	testutil.RequireNoError(f.t, json.Unmarshal(runRestore("prepare"), &report))
+	runRestore("apply")
 	f.Configs[0] = testutil.Must(config.Load(configPath))
 	f.StartNodes(1)
 	f.WaitForLeaders()

@@ -206,7 +206,8 @@ func TestInterruptedImportCanBeRepeated(t *testing.T) {
 	} {
 		deleteNodeFiles(t, configuration)
 		testutil.RequireNoError(t, ledgeridentity.PermitFirstInit(configuration.Path))
-		if ledger.ImportReplicas(configuration, func(sharding.GroupID, func([]replication.Pair) error) error { return importGroup() }) == nil {
+		restored := &ledger.RestoredState{ImportGroup: func(sharding.GroupID, func([]replication.Pair) error) error { return importGroup() }}
+		if ledger.ImportReplicas(configuration, restored) == nil {
 			t.Fatalf("the import was not interrupted %s", stage)
 		}
 		testutil.RequireNoError(t, os.RemoveAll(markerPath))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -24,16 +25,19 @@ func Init(configuration *config.Config) error {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
 	}
+	if err := ResolveRestoreID(context.Background(), configuration); err != nil {
+		return err
+	}
 	if restoreID := configuration.Ledger.RestoreID; restoreID != "" {
-		return fmt.Errorf("ledger.restore_id is %q, so the cluster is not new. A node that has lost its disk needs only "+
+		return fmt.Errorf("the restore %s has created this ledger, so the cluster is not new. A node that has lost its disk needs only "+
 			"'pomona ledger run'; 'pomona restore apply' is for the restore itself", restoreID)
 	}
 	return ImportReplicas(configuration, nil)
 }
 
-// ImportReplicas is like [Init], but each replica starts with the key space that importGroup, if it is not nil, passes
-// to writePairs. configuration must be that of a ledger node.
-func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) (err error) {
+// ImportReplicas is like [Init], but starts the node from restored, unless that is nil. configuration must be that of a
+// ledger node, with the same RestoreID.
+func ImportReplicas(configuration *config.Config, restored *RestoredState) (err error) {
 	if _, err := archiver.LoadKey(configuration); err != nil {
 		return err
 	}
@@ -53,6 +57,12 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) (
 	}
 	defer func() { err = errors.Join(err, config.InheritDirectoryOwner(configuration.Server.DataDirectory)) }()
 	initial := newInitialPlacement(configuration.Ledger)
+	if restored != nil {
+		initial.LedgerId, initial.RequiresNaming = restored.LedgerID, restored.RequiresNaming
+		if restored.MaxUnarchivedBillionths != nil {
+			initial.Archive.MaxUnarchivedBillionths = *restored.MaxUnarchivedBillionths
+		}
+	}
 	votersByGroup := map[uint32][]uint64{}
 	for _, group := range initial.Groups {
 		if slices.Contains(group.Voters, nodeID) {
@@ -67,10 +77,10 @@ func ImportReplicas(configuration *config.Config, importGroup ImportGroupFunc) (
 				if err := writeIdentity(); err != nil {
 					return err
 				}
-				if err := writeInitialFiles(configuration, initial); err != nil || importGroup == nil {
+				if err := writeInitialFiles(configuration, initial); err != nil || restored == nil {
 					return err
 				}
-				return importGroup.bindGroups(votersByGroup)(writePairs)
+				return restored.ImportGroup.bindGroups(votersByGroup)(writePairs)
 			})
 	})
 }

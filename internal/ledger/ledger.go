@@ -109,6 +109,9 @@ func runNode(
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
 	}
+	if err := ResolveRestoreID(ctx, configuration); err != nil {
+		return err
+	}
 	archiveKey, err := archiver.LoadKey(configuration)
 	if err != nil {
 		return err

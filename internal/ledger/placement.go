@@ -13,6 +13,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -45,7 +46,7 @@ func newInitialPlacement(settings *config.Ledger) *statev1.Placement {
 	result := &statev1.Placement{
 		Version:        1,
 		ClusterVersion: clusterversion.Current,
-		Archive:        &pomonav1.ArchiveSettings{IsRequired: true},
+		Archive:        &pomonav1.ArchiveSettings{IsRequired: true, MaxUnarchivedBillionths: archiver.DefaultUnarchivedBillionths},
 		Nodes:          convertNodes(settings.ListInitialNodes()),
 	}
 	voters := slices.Concat([][]uint64{initial.Catalog}, initial.Shards, initial.DecisionGroups)
@@ -58,7 +59,12 @@ func newInitialPlacement(settings *config.Ledger) *statev1.Placement {
 // pinLayout records the layout in the data directory, and refuses a different one
 // from then on. With another shard count, a token would map to another shard and
 // could be enrolled there with a second allowance.
+//
+// It first records the restore's ID, because the layout marks the directory as used.
 func pinLayout(configuration *config.Config) error {
+	if err := pinRestoreID(configuration); err != nil {
+		return err
+	}
 	path := filepath.Join(configuration.Server.DataDirectory, layoutFileName)
 	expected := fmt.Appendf(nil, "format_version = 1\nshard_count = %d\ndecision_group_count = %d\n",
 		configuration.Ledger.ShardCount, configuration.Ledger.DecisionGroupCount)

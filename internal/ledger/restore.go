@@ -15,6 +15,18 @@ import (
 
 // This file has what package backup needs of a node's data directory.
 
+// RestoredState is what a restored node starts with.
+type RestoredState struct {
+	RestoreID string
+	// LedgerID and RequiresNaming are as in the lost ledger's placement. A zero LedgerID selects the one that the
+	// manifest names, or else a new one.
+	LedgerID       uint64
+	RequiresNaming bool
+	// MaxUnarchivedBillionths is the lost ledger's setting, or nil if it had none.
+	MaxUnarchivedBillionths *uint64
+	ImportGroup             ImportGroupFunc
+}
+
 // ImportGroupFunc passes a group's initial key space to writePairs. It is called concurrently for several groups.
 type ImportGroupFunc func(id sharding.GroupID, writePairs func([]replication.Pair) error) error
 

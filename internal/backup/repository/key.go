@@ -27,6 +27,9 @@ type Key struct {
 	decoder   *zstd.Decoder
 }
 
+// MaxKeyBytes is far above the size of a key file.
+const MaxKeyBytes = 4096
+
 // GenerateKey returns the content of a new key file, which is an age identity file.
 func GenerateKey() ([]byte, error) {
 	identity, err := age.GenerateHybridIdentity()

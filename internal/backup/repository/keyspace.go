@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 )
 
@@ -119,9 +120,12 @@ func (space *KeySpace) readChunk(index int) []*statev1.KeyValuePair {
 }
 
 // CopyPairs passes every pair to addPair. It is an argument for [Writer.WriteGroup].
-func (space *KeySpace) CopyPairs(addPair AddPairFunc) error {
+func (space *KeySpace) CopyPairs(addPair AddPairFunc) error { return CopyPairs(space, addPair) }
+
+// CopyPairs passes every pair of reader to addPair.
+func CopyPairs(reader statestore.Reader, addPair AddPairFunc) error {
 	return storage.CatchFailure(func() {
-		space.Scan(nil, nil, func(key, value []byte) bool {
+		reader.Scan(nil, nil, func(key, value []byte) bool {
 			if err := addPair(&statev1.KeyValuePair{Key: key, Value: value}); err != nil {
 				storage.Fail("%w", err)
 			}

@@ -31,9 +31,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication"
 )
 
-// maxKeyFileBytes is far above the size of a key.
-const maxKeyFileBytes = 64 << 10
-
 // Catalog is the part of the router that an archiver uses.
 type Catalog interface {
 	ProposeToCatalog(ctx context.Context, command *statev1.CatalogCommand) (*statev1.CatalogResult, error)
@@ -110,7 +107,7 @@ func LoadKey(configuration *config.Config) (*repository.Key, error) {
 			return nil, fmt.Errorf("ledger.archive.locations[%d]: %w", index, err)
 		}
 	}
-	file, err := config.ReadBoundedFile(settings.KeyPath, maxKeyFileBytes)
+	file, err := config.ReadBoundedFile(settings.KeyPath, repository.MaxKeyBytes)
 	if err != nil {
 		return nil, fmt.Errorf("ledger.archive.key_file: %w", err)
 	}

@@ -25,8 +25,8 @@ import (
 // that no write counts there afterwards, even on a node with an old list.
 
 const (
-	// defaultUnarchivedBillionths is 0.1% of an allowance.
-	defaultUnarchivedBillionths = archive.BillionthsPerShare / 1000
+	// DefaultUnarchivedBillionths is 0.1% of an allowance.
+	DefaultUnarchivedBillionths = archive.BillionthsPerShare / 1000
 	// MaxUnarchivedShare bounds max_unarchived_share, which each restore charges to every patient.
 	MaxUnarchivedShare = 0.01
 )
@@ -51,7 +51,11 @@ func (archiver *Archiver) addFirstLocations(ctx context.Context) {
 		if fetchErr != nil || current.GetArchive().GetVersion() > 0 || current.GetLedgerId() == 0 || current.ClusterVersion < clusterversion.Fourth {
 			continue
 		}
-		next := &pomonav1.ArchiveSettings{MaxUnarchivedBillionths: defaultUnarchivedBillionths, IsRequired: current.Archive.GetIsRequired()}
+		next := &pomonav1.ArchiveSettings{MaxUnarchivedBillionths: DefaultUnarchivedBillionths, IsRequired: current.Archive.GetIsRequired()}
+		if next.IsRequired {
+			// The ledger is new or restored, and so has started with a share.
+			next.MaxUnarchivedBillionths = current.Archive.MaxUnarchivedBillionths
+		}
 		if err = archiver.addLocations(ctx, current, next, archiver.configuration.Ledger.Archive.Locations); err == nil {
 			err = archiver.writeRecord(ctx, current, next, nil)
 		}

@@ -1,8 +1,8 @@
 // Package keyspaceexport streams a group's key space from its leader to a backup.
 //
 // Only a ledger node's certificate may ask for it. That role already receives the same data in snapshots, and every
-// other role is denied some of it. The response is size-delimited KeySpacePage messages. An empty page ends it, so a
-// truncated response is never mistaken for a short key space.
+// other role is denied some of it. The response is size-delimited KeySpacePage messages. An empty page with the log index ends it,
+// so a truncated response is never mistaken for a short key space.
 package keyspaceexport
 
 import (
@@ -70,9 +70,13 @@ func (handler Handler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	hasStarted := false
+	var logIndex uint64
 	writePage := func(pairs []replication.Pair) error {
 		hasStarted = true
 		page := &statev1.KeySpacePage{Pairs: make([]*statev1.KeyValuePair, len(pairs))}
+		if len(pairs) == 0 {
+			page.LogIndex = logIndex
+		}
 		for index, pair := range pairs {
 			page.Pairs[index] = &statev1.KeyValuePair{Key: pair.Key, Value: pair.Value}
 		}
@@ -83,7 +87,10 @@ func (handler Handler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	if err = handler.ensureSaltKey(request.Context(), sharding.GroupID(groupID)); err == nil {
-		err = handler.Host.ExportKeySpace(request.Context(), uint32(groupID), writePage)
+		err = handler.Host.RunExport(request.Context(), uint32(groupID), func(index uint64, scan func(func([]replication.Pair) error) error) error {
+			logIndex = index
+			return scan(writePage)
+		})
 	}
 	if err == nil {
 		err = writePage(nil)
@@ -104,10 +111,11 @@ type Client struct {
 	ReportNodeTime func(time.Time)
 }
 
-// FetchKeySpace passes each pair of a group that node leads to visit, in ascending order of key.
+// FetchKeySpace passes each pair of a group that node leads to visit, in ascending order of key. It returns their
+// log index, or zero from a node of version 3.
 func (client Client) FetchKeySpace(
 	ctx context.Context, node *pomonav1.LedgerNode, id sharding.GroupID, visit func(*statev1.KeyValuePair) error,
-) error {
+) (logIndex uint64, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	idleTimer := time.AfterFunc(pageTimeout, func() { cancel(fmt.Errorf("no progress in %v", pageTimeout)) })
@@ -115,17 +123,17 @@ func (client Client) FetchKeySpace(
 	url := transport.FormatURL(node.Address) + router.GetPeerPathPrefix(client.RestoreID) + Path
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s?group=%d", url, id), nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	httpClient := client.Dialer.NewVectorClient(transport.ExpectLedgerNode(node.Id))
 	defer httpClient.CloseIdleConnections()
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return transport.ReadError(response)
+		return 0, transport.ReadError(response)
 	}
 	if nodeTime, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 		client.ReportNodeTime(nodeTime)
@@ -133,25 +141,25 @@ func (client Client) FetchKeySpace(
 	return readPages(response.Body, func() { idleTimer.Reset(pageTimeout) }, visit)
 }
 
-func readPages(body io.Reader, reportPage func(), visit func(*statev1.KeyValuePair) error) error {
+func readPages(body io.Reader, reportPage func(), visit func(*statev1.KeyValuePair) error) (logIndex uint64, err error) {
 	reader := bufio.NewReader(body)
 	var previousKey []byte
 	for {
 		var page statev1.KeySpacePage
 		if err := (protodelim.UnmarshalOptions{MaxSize: maxPageBytes}).UnmarshalFrom(reader, &page); err != nil {
-			return fmt.Errorf("the export ended before its last page: %w", err)
+			return 0, fmt.Errorf("the export ended before its last page: %w", err)
 		}
 		if len(page.Pairs) == 0 {
-			return nil
+			return page.LogIndex, nil
 		}
 		reportPage()
 		for _, pair := range page.Pairs {
 			if bytes.Compare(pair.Key, previousKey) <= 0 {
-				return errors.New("the export has a key that is empty or out of order")
+				return 0, errors.New("the export has a key that is empty or out of order")
 			}
 			previousKey = pair.Key
 			if err := visit(pair); err != nil {
-				return err
+				return 0, err
 			}
 		}
 	}

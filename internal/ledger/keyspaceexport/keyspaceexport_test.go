@@ -23,7 +23,7 @@ func encodeExport(keys ...string) []byte {
 func TestEveryTruncationOfAnExportFails(t *testing.T) {
 	body := encodeExport("a", "b")
 	for length := range len(body) + 1 {
-		err := readPages(bytes.NewReader(body[:length]), func() {}, func(*statev1.KeyValuePair) error { return nil })
+		_, err := readPages(bytes.NewReader(body[:length]), func() {}, func(*statev1.KeyValuePair) error { return nil })
 		if (err == nil) != (length == len(body)) {
 			t.Errorf("error is %v for %d of %d bytes", err, length, len(body))
 		}
@@ -35,7 +35,7 @@ func FuzzReadPages(f *testing.F) {
 	f.Add(encodeExport(""))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var previousKey []byte
-		_ = readPages(bytes.NewReader(body), func() {}, func(pair *statev1.KeyValuePair) error {
+		_, _ = readPages(bytes.NewReader(body), func() {}, func(pair *statev1.KeyValuePair) error {
 			if bytes.Compare(pair.Key, previousKey) <= 0 {
 				t.Errorf("key %q follows key %q", pair.Key, previousKey)
 			}

@@ -71,20 +71,25 @@ func (table layerTable) findLayer(importPath string) int {
 	return table.layersByPackage[table.findEntry(importPath)]
 }
 
-func TestImportsFollowLayers(t *testing.T) {
-	table := readLayerTable(t)
-	pureLayer := slices.Index(table.names, firstPureLayer)
-	if pureLayer < 0 {
-		t.Fatalf("the layers are %q, expected one named %q", table.names, firstPureLayer)
-	}
+// listImports returns a line for each package, with its path and then those of its imports.
+func listImports(t *testing.T) string {
 	command := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...")
 	command.Dir, command.Stderr = moduleRoot, os.Stderr
 	listing, err := command.Output()
 	if err != nil {
 		t.Fatal(err)
 	}
+	return string(listing)
+}
+
+func TestImportsFollowLayers(t *testing.T) {
+	table := readLayerTable(t)
+	pureLayer := slices.Index(table.names, firstPureLayer)
+	if pureLayer < 0 {
+		t.Fatalf("the layers are %q, expected one named %q", table.names, firstPureLayer)
+	}
 	isUsed := map[string]bool{}
-	for line := range strings.Lines(string(listing)) {
+	for line := range strings.Lines(listImports(t)) {
 		fields := strings.Fields(line)
 		importer, entry, layer := fields[0], table.findEntry(fields[0]), table.findLayer(fields[0])
 		if entry == "" {
@@ -106,6 +111,17 @@ func TestImportsFollowLayers(t *testing.T) {
 	for entry := range table.layersByPackage {
 		if !isUsed[entry] {
 			t.Errorf("docs/contributor/architecture.md lists %s, which is not a package", entry)
+		}
+	}
+}
+
+// The restore of earlier backups is a second implementation of enrollment and merges, on which nothing else may depend.
+func TestOnlyTheCommandLineImportsTheFrozenRestore(t *testing.T) {
+	const frozenPath = modulePrefix + "internal/backup/frozen"
+	for line := range strings.Lines(listImports(t)) {
+		if importer, imports, _ := strings.Cut(line, " "); strings.Contains(imports, frozenPath) &&
+			importer != frozenPath && importer != modulePrefix+"internal/cli" {
+			t.Errorf("%s imports %s", importer, frozenPath)
 		}
 	}
 }

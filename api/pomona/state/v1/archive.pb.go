@@ -34,7 +34,9 @@ type ArchiveRecord struct {
 	ShardCount         uint32 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	DecisionGroupCount uint32 `protobuf:"varint,6,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
 	// Its version is zero in a restore's record.
-	Settings      *v1.ArchiveSettings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *v1.ArchiveSettings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Only in a restore's record.
+	Restore       *RestoredCluster `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +116,13 @@ func (x *ArchiveRecord) GetDecisionGroupCount() uint32 {
 func (x *ArchiveRecord) GetSettings() *v1.ArchiveSettings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *ArchiveRecord) GetRestore() *RestoredCluster {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -278,7 +287,7 @@ var File_pomona_state_v1_archive_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/archive.proto\x12\x0fpomona.state.v1\x1a\x1cpomona/state/v1/backup.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/study.proto\"\x95\x02\n" +
+	"\x1dpomona/state/v1/archive.proto\x12\x0fpomona.state.v1\x1a\x1cpomona/state/v1/backup.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/study.proto\"\xd1\x02\n" +
 	"\rArchiveRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12!\n" +
 	"\fparent_epoch\x18\x02 \x01(\tR\vparentEpoch\x12#\n" +
@@ -287,7 +296,8 @@ const file_pomona_state_v1_archive_proto_rawDesc = "" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
 	"shardCount\x120\n" +
 	"\x14decision_group_count\x18\x06 \x01(\rR\x12decisionGroupCount\x126\n" +
-	"\bsettings\x18\a \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\"\xe4\x01\n" +
+	"\bsettings\x18\a \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\x12:\n" +
+	"\arestore\x18\x14 \x01(\v2 .pomona.state.v1.RestoredClusterR\arestore\"\xe4\x01\n" +
 	"\x0fArchiveSnapshot\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.pomona.state.v1.GroupBackupR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
@@ -321,20 +331,22 @@ var file_pomona_state_v1_archive_proto_goTypes = []any{
 	(*ArchiveSnapshot)(nil),    // 1: pomona.state.v1.ArchiveSnapshot
 	(*ArchivedModel)(nil),      // 2: pomona.state.v1.ArchivedModel
 	(*v1.ArchiveSettings)(nil), // 3: pomona.v1.ArchiveSettings
-	(*GroupBackup)(nil),        // 4: pomona.state.v1.GroupBackup
-	(*v1.ModelVersion)(nil),    // 5: pomona.v1.ModelVersion
-	(*v1.NoiseCheck)(nil),      // 6: pomona.v1.NoiseCheck
+	(*RestoredCluster)(nil),    // 4: pomona.state.v1.RestoredCluster
+	(*GroupBackup)(nil),        // 5: pomona.state.v1.GroupBackup
+	(*v1.ModelVersion)(nil),    // 6: pomona.v1.ModelVersion
+	(*v1.NoiseCheck)(nil),      // 7: pomona.v1.NoiseCheck
 }
 var file_pomona_state_v1_archive_proto_depIdxs = []int32{
 	3, // 0: pomona.state.v1.ArchiveRecord.settings:type_name -> pomona.v1.ArchiveSettings
-	4, // 1: pomona.state.v1.ArchiveSnapshot.group:type_name -> pomona.state.v1.GroupBackup
-	5, // 2: pomona.state.v1.ArchivedModel.metadata:type_name -> pomona.v1.ModelVersion
-	6, // 3: pomona.state.v1.ArchivedModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: pomona.state.v1.ArchiveRecord.restore:type_name -> pomona.state.v1.RestoredCluster
+	5, // 2: pomona.state.v1.ArchiveSnapshot.group:type_name -> pomona.state.v1.GroupBackup
+	6, // 3: pomona.state.v1.ArchivedModel.metadata:type_name -> pomona.v1.ModelVersion
+	7, // 4: pomona.state.v1.ArchivedModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_archive_proto_init() }

@@ -24,8 +24,11 @@ const (
 
 // KeySpacePage is consecutive pairs of a group's key space, in order of key.
 type KeySpacePage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pairs         []*KeyValuePair        `protobuf:"bytes,1,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pairs []*KeyValuePair        `protobuf:"bytes,1,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	// Only in the empty page that ends an export: the log index of its key space.
+	// Zero from a node of version 3.
+	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +68,13 @@ func (x *KeySpacePage) GetPairs() []*KeyValuePair {
 		return x.Pairs
 	}
 	return nil
+}
+
+func (x *KeySpacePage) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
 }
 
 type KeyValuePair struct {
@@ -137,7 +147,9 @@ type BackupIndex struct {
 	Manifest []byte `protobuf:"bytes,35,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// For a prepared restore: the nodes of the lost ledger, removed ones included.
 	// For a backup: the nodes at the addresses that it dialed.
-	LostNodes     []*v1.LedgerNode `protobuf:"bytes,36,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	LostNodes []*v1.LedgerNode `protobuf:"bytes,36,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// Set from version 4.
+	Archive       *ArchiveReference `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +254,165 @@ func (x *BackupIndex) GetLostNodes() []*v1.LedgerNode {
 	return nil
 }
 
+func (x *BackupIndex) GetArchive() *ArchiveReference {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// ArchiveReference leads from a backup to the archive that continues it.
+type ArchiveReference struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     string                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LedgerId  uint64                 `protobuf:"fixed64,2,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	Locations []string               `protobuf:"bytes,3,rep,name=locations,proto3" json:"locations,omitempty"`
+	// The content of the archive's key file. The index is encrypted.
+	KeyFile []byte `protobuf:"bytes,4,opt,name=key_file,json=keyFile,proto3" json:"key_file,omitempty"`
+	// By group ID: the log index of the backup's key space.
+	LogIndexes    map[uint32]uint64 `protobuf:"bytes,5,rep,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveReference) Reset() {
+	*x = ArchiveReference{}
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveReference) ProtoMessage() {}
+
+func (x *ArchiveReference) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveReference.ProtoReflect.Descriptor instead.
+func (*ArchiveReference) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArchiveReference) GetEpoch() string {
+	if x != nil {
+		return x.Epoch
+	}
+	return ""
+}
+
+func (x *ArchiveReference) GetLedgerId() uint64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
+}
+
+func (x *ArchiveReference) GetLocations() []string {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
+}
+
+func (x *ArchiveReference) GetKeyFile() []byte {
+	if x != nil {
+		return x.KeyFile
+	}
+	return nil
+}
+
+func (x *ArchiveReference) GetLogIndexes() map[uint32]uint64 {
+	if x != nil {
+		return x.LogIndexes
+	}
+	return nil
+}
+
+// RestoredCluster is what "restore apply" needs besides the snapshots.
+type RestoredCluster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes of the lost ledger, removed ones included.
+	LostNodes []*v1.LedgerNode `protobuf:"bytes,1,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// The newest manifest file that "restore prepare" knew, in gzip.
+	Manifest []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// As in Placement.
+	RequiresNaming bool `protobuf:"varint,3,opt,name=requires_naming,json=requiresNaming,proto3" json:"requires_naming,omitempty"`
+	// As in pomona.v1.ArchiveSettings. Absent if the lost ledger had no settings.
+	MaxUnarchivedBillionths *uint64 `protobuf:"varint,4,opt,name=max_unarchived_billionths,json=maxUnarchivedBillionths,proto3,oneof" json:"max_unarchived_billionths,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *RestoredCluster) Reset() {
+	*x = RestoredCluster{}
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredCluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredCluster) ProtoMessage() {}
+
+func (x *RestoredCluster) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredCluster.ProtoReflect.Descriptor instead.
+func (*RestoredCluster) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RestoredCluster) GetLostNodes() []*v1.LedgerNode {
+	if x != nil {
+		return x.LostNodes
+	}
+	return nil
+}
+
+func (x *RestoredCluster) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *RestoredCluster) GetRequiresNaming() bool {
+	if x != nil {
+		return x.RequiresNaming
+	}
+	return false
+}
+
+func (x *RestoredCluster) GetMaxUnarchivedBillionths() uint64 {
+	if x != nil && x.MaxUnarchivedBillionths != nil {
+		return *x.MaxUnarchivedBillionths
+	}
+	return 0
+}
+
 type GroupBackup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -253,7 +424,7 @@ type GroupBackup struct {
 
 func (x *GroupBackup) Reset() {
 	*x = GroupBackup{}
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[3]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +436,7 @@ func (x *GroupBackup) String() string {
 func (*GroupBackup) ProtoMessage() {}
 
 func (x *GroupBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[3]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +449,7 @@ func (x *GroupBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBackup.ProtoReflect.Descriptor instead.
 func (*GroupBackup) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupBackup) GetGroupId() uint32 {
@@ -310,7 +481,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +493,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[4]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +506,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChunkReference) GetBackupId() string {
@@ -377,7 +548,7 @@ type GapHistoryRecord struct {
 
 func (x *GapHistoryRecord) Reset() {
 	*x = GapHistoryRecord{}
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +560,7 @@ func (x *GapHistoryRecord) String() string {
 func (*GapHistoryRecord) ProtoMessage() {}
 
 func (x *GapHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[5]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +573,7 @@ func (x *GapHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapHistoryRecord.ProtoReflect.Descriptor instead.
 func (*GapHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GapHistoryRecord) GetGaps() []*GapRecord {
@@ -431,7 +602,7 @@ type GapRecord struct {
 
 func (x *GapRecord) Reset() {
 	*x = GapRecord{}
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +614,7 @@ func (x *GapRecord) String() string {
 func (*GapRecord) ProtoMessage() {}
 
 func (x *GapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +627,7 @@ func (x *GapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRecord.ProtoReflect.Descriptor instead.
 func (*GapRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GapRecord) GetUnitsByPolicy() []uint64 {
@@ -513,7 +684,7 @@ type LostPatientRecord struct {
 
 func (x *LostPatientRecord) Reset() {
 	*x = LostPatientRecord{}
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +696,7 @@ func (x *LostPatientRecord) String() string {
 func (*LostPatientRecord) ProtoMessage() {}
 
 func (x *LostPatientRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_backup_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +709,7 @@ func (x *LostPatientRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPatientRecord.ProtoReflect.Descriptor instead.
 func (*LostPatientRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_pomona_state_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LostPatientRecord) GetWithdrawn() bool {
@@ -587,12 +758,13 @@ var File_pomona_state_v1_backup_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1cpomona/state/v1/backup.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x14pomona/v1/node.proto\"C\n" +
+	"\x1cpomona/state/v1/backup.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x14pomona/v1/node.proto\"`\n" +
 	"\fKeySpacePage\x123\n" +
-	"\x05pairs\x18\x01 \x03(\v2\x1d.pomona.state.v1.KeyValuePairR\x05pairs\"6\n" +
+	"\x05pairs\x18\x01 \x03(\v2\x1d.pomona.state.v1.KeyValuePairR\x05pairs\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"6\n" +
 	"\fKeyValuePair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8e\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcb\x03\n" +
 	"\vBackupIndex\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12#\n" +
@@ -605,7 +777,25 @@ const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\tsource_id\x18\b \x01(\tR\bsourceId\x12\x1a\n" +
 	"\bmanifest\x18# \x01(\fR\bmanifest\x124\n" +
 	"\n" +
-	"lost_nodes\x18$ \x03(\v2\x15.pomona.v1.LedgerNodeR\tlostNodes\"a\n" +
+	"lost_nodes\x18$ \x03(\v2\x15.pomona.v1.LedgerNodeR\tlostNodes\x12;\n" +
+	"\aarchive\x18( \x01(\v2!.pomona.state.v1.ArchiveReferenceR\aarchive\"\x91\x02\n" +
+	"\x10ArchiveReference\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x1b\n" +
+	"\tledger_id\x18\x02 \x01(\x06R\bledgerId\x12\x1c\n" +
+	"\tlocations\x18\x03 \x03(\tR\tlocations\x12\x19\n" +
+	"\bkey_file\x18\x04 \x01(\fR\akeyFile\x12R\n" +
+	"\vlog_indexes\x18\x05 \x03(\v21.pomona.state.v1.ArchiveReference.LogIndexesEntryR\n" +
+	"logIndexes\x1a=\n" +
+	"\x0fLogIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xeb\x01\n" +
+	"\x0fRestoredCluster\x124\n" +
+	"\n" +
+	"lost_nodes\x18\x01 \x03(\v2\x15.pomona.v1.LedgerNodeR\tlostNodes\x12\x1a\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12'\n" +
+	"\x0frequires_naming\x18\x03 \x01(\bR\x0erequiresNaming\x12?\n" +
+	"\x19max_unarchived_billionths\x18\x04 \x01(\x04H\x00R\x17maxUnarchivedBillionths\x88\x01\x01B\x1c\n" +
+	"\x1a_max_unarchived_billionths\"a\n" +
 	"\vGroupBackup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x127\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1f.pomona.state.v1.ChunkReferenceR\x06chunks\"\x81\x01\n" +
@@ -644,36 +834,42 @@ func file_pomona_state_v1_backup_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_backup_proto_rawDescData
 }
 
-var file_pomona_state_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_pomona_state_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_pomona_state_v1_backup_proto_goTypes = []any{
 	(*KeySpacePage)(nil),      // 0: pomona.state.v1.KeySpacePage
 	(*KeyValuePair)(nil),      // 1: pomona.state.v1.KeyValuePair
 	(*BackupIndex)(nil),       // 2: pomona.state.v1.BackupIndex
-	(*GroupBackup)(nil),       // 3: pomona.state.v1.GroupBackup
-	(*ChunkReference)(nil),    // 4: pomona.state.v1.ChunkReference
-	(*GapHistoryRecord)(nil),  // 5: pomona.state.v1.GapHistoryRecord
-	(*GapRecord)(nil),         // 6: pomona.state.v1.GapRecord
-	(*LostPatientRecord)(nil), // 7: pomona.state.v1.LostPatientRecord
-	(*v1.LedgerNode)(nil),     // 8: pomona.v1.LedgerNode
-	(*MergeState)(nil),        // 9: pomona.state.v1.MergeState
-	(*Caller)(nil),            // 10: pomona.state.v1.Caller
-	(*PriorSpendValue)(nil),   // 11: pomona.state.v1.PriorSpendValue
+	(*ArchiveReference)(nil),  // 3: pomona.state.v1.ArchiveReference
+	(*RestoredCluster)(nil),   // 4: pomona.state.v1.RestoredCluster
+	(*GroupBackup)(nil),       // 5: pomona.state.v1.GroupBackup
+	(*ChunkReference)(nil),    // 6: pomona.state.v1.ChunkReference
+	(*GapHistoryRecord)(nil),  // 7: pomona.state.v1.GapHistoryRecord
+	(*GapRecord)(nil),         // 8: pomona.state.v1.GapRecord
+	(*LostPatientRecord)(nil), // 9: pomona.state.v1.LostPatientRecord
+	nil,                       // 10: pomona.state.v1.ArchiveReference.LogIndexesEntry
+	(*v1.LedgerNode)(nil),     // 11: pomona.v1.LedgerNode
+	(*MergeState)(nil),        // 12: pomona.state.v1.MergeState
+	(*Caller)(nil),            // 13: pomona.state.v1.Caller
+	(*PriorSpendValue)(nil),   // 14: pomona.state.v1.PriorSpendValue
 }
 var file_pomona_state_v1_backup_proto_depIdxs = []int32{
 	1,  // 0: pomona.state.v1.KeySpacePage.pairs:type_name -> pomona.state.v1.KeyValuePair
-	3,  // 1: pomona.state.v1.BackupIndex.groups:type_name -> pomona.state.v1.GroupBackup
-	8,  // 2: pomona.state.v1.BackupIndex.lost_nodes:type_name -> pomona.v1.LedgerNode
-	4,  // 3: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
-	6,  // 4: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
-	9,  // 5: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
-	10, // 6: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
-	11, // 7: pomona.state.v1.LostPatientRecord.prior_spend_values:type_name -> pomona.state.v1.PriorSpendValue
-	10, // 8: pomona.state.v1.LostPatientRecord.later_callers:type_name -> pomona.state.v1.Caller
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 1: pomona.state.v1.BackupIndex.groups:type_name -> pomona.state.v1.GroupBackup
+	11, // 2: pomona.state.v1.BackupIndex.lost_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 3: pomona.state.v1.BackupIndex.archive:type_name -> pomona.state.v1.ArchiveReference
+	10, // 4: pomona.state.v1.ArchiveReference.log_indexes:type_name -> pomona.state.v1.ArchiveReference.LogIndexesEntry
+	11, // 5: pomona.state.v1.RestoredCluster.lost_nodes:type_name -> pomona.v1.LedgerNode
+	6,  // 6: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
+	8,  // 7: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
+	12, // 8: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
+	13, // 9: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
+	14, // 10: pomona.state.v1.LostPatientRecord.prior_spend_values:type_name -> pomona.state.v1.PriorSpendValue
+	13, // 11: pomona.state.v1.LostPatientRecord.later_callers:type_name -> pomona.state.v1.Caller
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_backup_proto_init() }
@@ -682,13 +878,14 @@ func file_pomona_state_v1_backup_proto_init() {
 		return
 	}
 	file_pomona_state_v1_shard_proto_init()
+	file_pomona_state_v1_backup_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_backup_proto_rawDesc), len(file_pomona_state_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -175,7 +175,7 @@ func (x *RecoveredDecision) GetUnchargedPatientSet() []byte {
 }
 
 // StatedBound is the operator's bound of what a missing part of the archive had.
-// It also applies to every patient who is enrolled later.
+// If that may have enrolled patients, it also applies to every later enrollment.
 type StatedBound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every policy, in order of ID. The first is the nominal one of retired slots.

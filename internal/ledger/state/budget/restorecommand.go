@@ -2,6 +2,7 @@ package budget
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"google.golang.org/protobuf/proto"
@@ -66,7 +67,7 @@ func (shard *Shard) restoreShard(command *statev1.RestoreShard) *statev1.ShardRe
 	shard.store.Set([]byte(restoreHistoryKey), statestore.Marshal(&statev1.RestoreHistoryRecord{Restores: append(restores, &statev1.RestoreRecord{
 		RestoreId: command.RestoreId, SlotCount: uint32(shard.CountSlots()), UnarchivedBillionths: command.UnarchivedBillionths,
 	})}))
-	if bound != nil {
+	if bound.GetRetiredSlotCount() > 0 {
 		shard.recordGap(bound)
 	}
 	return &statev1.ShardResult{}
@@ -98,11 +99,17 @@ func computeBoundUnits(bound *statev1.StatedBound, policy *pomonav1.Policy) uint
 // recordGap retires the slots that the lost ledger may have assigned, and stores the charge of later enrollments.
 func (shard *Shard) recordGap(bound *statev1.StatedBound) {
 	record := &statev1.GapRecord{
-		UnitsByOrder: bound.UnitsByOrder, ShareBillionths: bound.ShareBillionths, FirstRetiredSlot: uint32(shard.CountSlots()),
+		ShareBillionths: bound.ShareBillionths, FirstRetiredSlot: uint32(shard.CountSlots()),
 		RetiredSlotCount: min(bound.RetiredSlotCount, uint32(patient.MaxSlotCount-shard.CountSlots())),
 	}
 	for _, policy := range bound.Policies {
 		record.UnitsByPolicy = append(record.UnitsByPolicy, computeBoundUnits(bound, policy))
+	}
+	// A lost patient may have had any policy, and so bears the highest charge of any.
+	highestUnits := slices.Max(record.UnitsByPolicy)
+	record.UnitsByPolicy = slices.Repeat([]uint64{highestUnits}, len(bound.Policies))
+	for _, units := range bound.UnitsByOrder {
+		record.UnitsByOrder = append(record.UnitsByOrder, max(units, highestUnits))
 	}
 	if shard.policies[0] == nil {
 		shard.policies[0] = OmitCeiling(bound.Policies[0])

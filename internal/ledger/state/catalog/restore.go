@@ -45,6 +45,12 @@ func (catalog *Catalog) restoreCatalog(command *statev1.RestoreCatalog) []byte {
 	}
 	result := &statev1.CatalogResult{Placement: record.Placement}
 	if result.Placement != nil {
+		// A removal that was acknowledged may not have finished.
+		for _, node := range result.Placement.Nodes {
+			if node.State == placement.Removing {
+				node.State = placement.Removed
+			}
+		}
 		result.Placement.Nodes = catalog.InheritRemovedNodes(result.Placement.Nodes)
 	}
 	for _, created := range record.Policies {

@@ -150,7 +150,7 @@ func (group *Group) removeLostModels(study *statev1.StudyRecord, restore *statev
 	study.Models = slices.DeleteFunc(study.Models, func(model *statev1.ModelRecord) bool {
 		isLost := !group.isBlobComplete(model.Weights)
 		if isLost {
-			group.deleteBlobs(model.Weights, model.Survivors)
+			group.deleteBlobs(model.Weights, model.Survivors, model.EvaluationReport)
 		}
 		return isLost
 	})

@@ -1,4 +1,4 @@
-package backup
+package frozen
 
 import (
 	"fmt"
@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/backup/frozen/receipt"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )

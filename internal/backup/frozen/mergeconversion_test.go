@@ -1,4 +1,4 @@
-package backup
+package frozen
 
 import (
 	"slices"
@@ -7,8 +7,9 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup"
+	"github.com/pomona-consortium/pomona/internal/backup/frozen/receipt"
 	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
@@ -22,7 +23,7 @@ import (
 
 // writeSecondVersionMerge returns the backup of one shard, in which north has declared 15 for each of two merged tokens. The
 // duplicate also has a charge of 2, and the merge an overlap of 1.
-func writeSecondVersionMerge(t *testing.T, policy *pomonav1.Policy, kept, duplicate patient.Digest) snapshot {
+func writeSecondVersionMerge(t *testing.T, policy *pomonav1.Policy, kept, duplicate patient.Digest) backup.Snapshot {
 	source := repository.Repository{
 		Store: testutil.Must(objectstore.Open(t.TempDir())), Key: testutil.Must(repository.ParseKey(testutil.Must(repository.GenerateKey()))),
 	}
@@ -45,7 +46,7 @@ func writeSecondVersionMerge(t *testing.T, policy *pomonav1.Policy, kept, duplic
 	shard.Flush()
 	index := &statev1.BackupIndex{Id: "backup"}
 	testutil.RequireNoError(t, source.NewWriter(index, nil).WriteGroup(t.Context(), uint32(sharding.MakeShardID(0)), space.CopyPairs))
-	return snapshot{source, index}
+	return backup.Snapshot{Source: source, Index: index}
 }
 
 func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
@@ -87,7 +88,7 @@ func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 		restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
 		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
 		testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
-		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.Source.OpenKeySpace(t.Context(), backup.Index.Groups[0])))
 		for _, declared := range state.shards[0].declarations {
 			shard.RestoreDeclaration(declared)
 		}
@@ -122,7 +123,7 @@ func TestRestoreReopensAMergeThatTheGapCorrected(t *testing.T) {
 		restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
 		restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
 		testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
-		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.Source.OpenKeySpace(t.Context(), backup.Index.Groups[0])))
 		if count := state.replayMerges(0, shard); count != expectedUnfinishedCount || shard.ReadMergeState(kept).Finished == isOverlapUnbounded {
 			t.Errorf("%d merges are unfinished with state %v, expected %d", count, shard.ReadMergeState(kept), expectedUnfinishedCount)
 		}
@@ -133,7 +134,7 @@ func TestGapChargesADuplicateWhoseKeptTokensBackupPrecedesTheMerge(t *testing.T)
 	policy, keptDigest, digest := &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, patient.Digest{1}, patient.Digest{2}
 	backup := writeSecondVersionMerge(t, policy, keptDigest, digest)
 	for keptState, expectedUnits := range map[*statev1.MergeState]uint64{nil: 2 + 10, {TokenCount: 2}: 2} {
-		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+		shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.Source.OpenKeySpace(t.Context(), backup.Index.Groups[0])))
 		duplicate := &mergedToken{suspension: &statev1.UpdateMerge{TokenDigest: digest[:]}, backupState: shard.ReadMergeState(digest)}
 		duplicate.kept = &mergedToken{backupState: keptState, duplicates: []*mergedToken{duplicate}}
 		state := &preparation{shards: []*shardEvidence{{backup: shard.GetDirectory(), merged: duplicate.kept.duplicates}}}
@@ -163,7 +164,7 @@ func TestOnlyAMergeThatTheGapMayHaveCorrectedIsReopened(t *testing.T) {
 			backupBalance: &statev1.Balance{OverlapSearch: &statev1.OverlapSearch{TokenCount: testCase.searchedTokenCount}},
 		}
 		kept.kept = kept
-		state := &preparation{backup: snapshot{index: &statev1.BackupIndex{}}}
+		state := &preparation{backup: backup.Snapshot{Index: &statev1.BackupIndex{}}}
 		state.mergeReceipts = []receipt.Receipt{{
 			Time: state.getBackupTime().Add(testCase.timeAfterBackup), IsMerge: true, Digests: slices.Concat(keptDigest[:], duplicateDigest[:]),
 			Details: receipt.Details{IsOverlapUnbounded: testCase.isUnbounded},
@@ -193,7 +194,7 @@ func TestGapChargesARecentDuplicateOfAPersonWithALaterMerge(t *testing.T) {
 func isLoggedDuplicateCharged(t *testing.T, hasLaterReceipt bool, laterRecords ...loggedMerge) bool {
 	kept, duplicate, third := patient.Digest{1}, patient.Digest{2}, patient.Digest{3}
 	backup := writeSecondVersionMerge(t, &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, kept, duplicate)
-	shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+	shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.Source.OpenKeySpace(t.Context(), backup.Index.Groups[0])))
 	state := &preparation{
 		backup: backup, shards: []*shardEvidence{{backup: shard.GetDirectory()}},
 		access: &accessLog{merges: append([]loggedMerge{{indexes: []patient.Index{0, 1}}}, laterRecords...)},
@@ -231,7 +232,7 @@ func TestGapDoesNotChargeADuplicateThatALaterMergeLogsAgain(t *testing.T) {
 func TestRetryOfAMergeWithAReceiptMarksNoEarlierDuplicate(t *testing.T) {
 	formerKeptDigest, duplicateDigest, keptDigest := patient.Digest{1}, patient.Digest{2}, patient.Digest{3}
 	backup := writeSecondVersionMerge(t, &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, formerKeptDigest, duplicateDigest)
-	shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.source.OpenKeySpace(t.Context(), backup.index.Groups[0])))
+	shard := testutil.Must(openShard(sharding.MakeShardID(0), backup.Source.OpenKeySpace(t.Context(), backup.Index.Groups[0])))
 	state := &preparation{
 		backup: backup, shards: []*shardEvidence{{backup: shard.GetDirectory(), digestsBySlot: map[uint32]patient.Digest{2: keptDigest}}},
 		access:        &accessLog{merges: []loggedMerge{{time.Unix(1, 0), []patient.Index{0, 2}}, {time.Unix(2, 0), []patient.Index{1, 2}}}},

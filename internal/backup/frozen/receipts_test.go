@@ -1,4 +1,4 @@
-package backup
+package frozen
 
 import (
 	"bytes"
@@ -8,7 +8,8 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/backup"
+	"github.com/pomona-consortium/pomona/internal/backup/frozen/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
@@ -20,7 +21,7 @@ import (
 
 func TestPartiesIncludeEveryoneWhoMayHaveCalled(t *testing.T) {
 	state := &preparation{
-		backup: snapshot{index: &statev1.BackupIndex{StartTimeUnixMs: time.Now().UnixMilli()}},
+		backup: backup.Snapshot{Index: &statev1.BackupIndex{StartTimeUnixMs: time.Now().UnixMilli()}},
 		access: testutil.Must(readAccessLogs(nil, time.Unix(0, 0))),
 	}
 	testutil.RequireNoError(t, state.access.addRecords(bytes.NewBufferString(transactionLine)))
@@ -34,7 +35,7 @@ func TestPartiesIncludeEveryoneWhoMayHaveCalled(t *testing.T) {
 
 func TestServingNodesIncludeThoseThatTheBackupLacks(t *testing.T) {
 	state := &preparation{
-		backup:         snapshot{index: &statev1.BackupIndex{StartTimeUnixMs: time.Now().UnixMilli()}},
+		backup:         backup.Snapshot{Index: &statev1.BackupIndex{StartTimeUnixMs: time.Now().UnixMilli()}},
 		prepared:       &statev1.BackupIndex{LostNodes: []*pomonav1.LedgerNode{{Id: 1, State: placement.Removed}, {Id: 2, State: placement.Active}}},
 		appliedNodeIDs: []uint64{3},
 	}
@@ -49,7 +50,7 @@ func TestServingNodesIncludeThoseThatTheBackupLacks(t *testing.T) {
 }
 
 func TestOnlyAnUnansweredMergeExpires(t *testing.T) {
-	state := &preparation{backup: snapshot{index: &statev1.BackupIndex{StartTimeUnixMs: time.Now().UnixMilli()}}}
+	state := &preparation{backup: backup.Snapshot{Index: &statev1.BackupIndex{StartTimeUnixMs: time.Now().UnixMilli()}}}
 	for _, isUnanswered := range []bool{true, false} {
 		state.mergeReceipts = []receipt.Receipt{
 			{IsMerge: true, Time: time.Now().Add(-2 * maxReceiptAge), Details: receipt.Details{IsUnanswered: isUnanswered}},

@@ -1,4 +1,4 @@
-package backup
+package frozen
 
 import (
 	"bytes"
@@ -86,18 +86,6 @@ func FuzzAddAccessRecords(f *testing.F) {
 			t.Errorf("the charged patients are %v, expected 2", charged)
 		}
 	})
-}
-
-func TestBackupStartsByTheSlowestClock(t *testing.T) {
-	clock := startClock{localStartTime: time.Now()}
-	clock.recordNodeTime(time.Now().Add(time.Hour))
-	if startTime := clock.getStartTime(); !startTime.Equal(clock.localStartTime) {
-		t.Errorf("a fast node moved the start from %v to %v", clock.localStartTime, startTime)
-	}
-	clock.recordNodeTime(time.Now().Add(-time.Hour))
-	if startTime := clock.getStartTime(); clock.localStartTime.Sub(startTime) < time.Hour {
-		t.Errorf("the start is %v, expected an hour before %v", startTime, clock.localStartTime)
-	}
 }
 
 func TestMarginOfUnrecordedPatientsEndsAtTheSlotLimit(t *testing.T) {

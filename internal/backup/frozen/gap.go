@@ -1,15 +1,15 @@
-package backup
+package frozen
 
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
@@ -49,14 +49,11 @@ func (worstCase WorstCase) newEarlyLossError(runningTime time.Time) error {
 }
 
 func (worstCase WorstCase) getShareBillionths() uint64 {
-	return uint64(math.Ceil(worstCase.AllowanceShare * accounting.ShareDenominator))
+	return replay.Bound{AllowanceShare: worstCase.AllowanceShare}.GetShareBillionths()
 }
 
-// boundSlotCount returns how many of the new patients one shard may have. Digests are uniform, so by Bernstein's
-// inequality the true count is higher with probability below exp(-50).
 func (worstCase WorstCase) boundSlotCount(shardCount uint32) int {
-	meanCount := float64(worstCase.NewPatientCount) / float64(shardCount)
-	return min(int(worstCase.NewPatientCount), int(meanCount+10*math.Sqrt(meanCount))+35)
+	return replay.Bound{NewPatientCount: worstCase.NewPatientCount}.BoundSlotCount(int(shardCount))
 }
 
 // boundRoundCount returns how many rounds of a study can have been charged after recordedTime.

@@ -1,4 +1,4 @@
-package backup
+package frozen
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/backup/frozen/receipt"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
@@ -84,7 +84,7 @@ func (state *preparation) loadReceipts(evidence Evidence, manifest *identity.Man
 // hasNodeReceipts reports whether one of directories has a subdirectory of the node that covers all its time in the gap.
 func (state *preparation) hasNodeReceipts(directories []string, nodeID uint64) bool {
 	isPlaced := slices.Contains(state.appliedNodeIDs, nodeID) ||
-		state.backup.index.SourceId == "" && placement.FindNode(state.prepared.LostNodes, nodeID) != nil
+		state.backup.Index.SourceId == "" && placement.FindNode(state.prepared.LostNodes, nodeID) != nil
 	return slices.ContainsFunc(directories, func(directory string) bool {
 		creationTime, found := receipt.ReadCreationTime(directory, receipt.FormatNodeParty(nodeID))
 		if !found || !creationTime.After(state.getBackupTime()) {

@@ -1,4 +1,4 @@
-package backup
+package frozen
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	"github.com/pomona-consortium/pomona/internal/backup/receipt"
+	"github.com/pomona-consortium/pomona/internal/backup/frozen/receipt"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
@@ -349,7 +349,7 @@ func (state *preparation) inspectMergedTokens(
 		}
 		return nil
 	}
-	err = state.backup.visitGroups(ctx, kindShard, inspect)
+	err = state.backup.VisitGroups(ctx, kindShard, inspect)
 	return declarations, err
 }
 

@@ -1,4 +1,4 @@
-package backup
+package frozen
 
 import (
 	"slices"

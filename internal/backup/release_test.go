@@ -1,0 +1,139 @@
+package backup_test
+
+import (
+	"archive/zip"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/backup/frozen"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// lostLedger is lost-ledger.json: the truth about a released ledger when it was lost, some time after its backup.
+type lostLedger struct {
+	Budgets []struct {
+		Token          string `json:"token"`
+		RemainingUnits uint64 `json:"remaining_units"`
+		IsWithdrawn    bool   `json:"withdrawn"`
+	} `json:"budgets"`
+	LatestVersion   uint64  `json:"latest_version"`
+	LostAt          string  `json:"lost_at"`
+	UnrecordedShare float64 `json:"unrecorded_share"`
+}
+
+// openReleasedBackup returns the deployment of a backup that a release wrote, with new certificates from its CA keys.
+func openReleasedBackup(t *testing.T, version int) (cluster *fixture, truth lostLedger) {
+	reader, directory := testutil.Must(zip.OpenReader(fmt.Sprintf("testdata/release-%d-backup.zip", version))), t.TempDir()
+	defer reader.Close()
+	testutil.RequireNoError(t, os.CopyFS(directory, reader))
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
+	testutil.RequireNoError(t, json.Unmarshal(testutil.Must(os.ReadFile(filepath.Join(directory, "lost-ledger.json"))), &truth))
+	cluster = openStopped(t, filepath.Join(directory, "cluster"))
+	cluster.workDirectory = directory
+	return cluster, truth
+}
+
+func (cluster *fixture) prepareReleasedBackup(truth lostLedger, arguments ...string) (report frozen.Report, err error) {
+	output, err := cluster.runOnRepository("admin", append([]string{
+		"restore", "prepare", "--receipts=cluster/receipts", "--no-receipts-from=hospital-1,hospital-2,hospital-3,hospital-4,hospital-5",
+		"--lost-at=" + truth.LostAt, fmt.Sprint("--unrecorded-share=", truth.UnrecordedShare), "--unrecorded-patients=100",
+	}, arguments...)...)
+	if err != nil {
+		return report, err
+	}
+	cluster.t.Logf("%s", output)
+	return report, json.Unmarshal(output, &report)
+}
+
+// checkBudgets enrolls every patient again, as the hospitals do, and compares them with the truth.
+func (cluster *fixture) checkBudgets(truth lostLedger) {
+	for position, expected := range truth.Budgets {
+		token := client.Token(testutil.Must(hex.DecodeString(expected.Token)))
+		cluster.enrollTokens("standard", []client.Token{token})
+		budget := cluster.getBudget(token)
+		// A merge of the gap denies its person until it is repeated. Nothing else adds a large cost, but a hold of the backup.
+		isOverstated := budget.RemainingUnits+2*largeCostUnits < expected.RemainingUnits && !budget.Merge.GetPending()
+		if budget.RemainingUnits > expected.RemainingUnits || isOverstated || budget.ConsentWithdrawn != expected.IsWithdrawn {
+			cluster.t.Errorf("budget at position %d is %v, and the truth is %+v", position, budget, expected)
+		}
+	}
+}
+
+func TestBackupOfAnEarlierReleaseRestoresAndArchives(t *testing.T) {
+	for _, version := range []int{2, 3} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			cluster, truth := openReleasedBackup(t, version)
+			repositoryFlags := []string{"--repository=repository", "--key=key"}
+			testutil.Must(cluster.runOnRepository("admin", "backup", "verify"))
+			_, err := cluster.runOnRepository("admin", "restore", "prepare")
+			testutil.RequireErrorText(t, err, "are required for a backup of version 2 or 3")
+			_, err = cluster.runOnRepository("admin", "restore", "prepare", "--unrecorded-share=1", "--unrecorded-patients=0")
+			testutil.RequireErrorText(t, err, "the receipts of _operator,hospital-0,")
+			_, err = cluster.prepareReleasedBackup(lostLedger{LostAt: "2020-01-01T00:00:00Z"})
+			testutil.RequireErrorText(t, err, "but the ledger was running")
+			testutil.RequireErrorText(t, cluster.applyRestore(cluster.LedgerNodes[0], repositoryFlags...), "is no prepared restore")
+
+			report := testutil.Must(cluster.prepareReleasedBackup(truth))
+			cluster.restoreNodes(cluster.LedgerNodes, repositoryFlags...)
+			cluster.checkBudgets(truth)
+			if study := cluster.getStudy(); study.State != pomonav1.StudyState_STUDY_STATE_PAUSED || study.CurrentRound <= truth.LatestVersion {
+				t.Errorf("study is %v, expected it to be paused after version %d", study, truth.LatestVersion)
+			}
+			testutil.Must(cluster.runCommand("auditor", "audit", "verify"))
+
+			// The next loss needs only the archive, and the backup is refused from now on.
+			late := makeTokens("after the restore", 1)
+			cluster.enrollTokens("standard", late)
+			cluster.withdrawConsent(late[0])
+			cluster.destroyLedger()
+			_, err = cluster.prepareReleasedBackup(truth, report.BackupID)
+			testutil.RequireErrorText(t, err, "start from backup "+report.RestoreID)
+			testutil.RequireErrorText(t, cluster.applyRestore(cluster.LedgerNodes[0], repositoryFlags...), "has a later history of this ledger")
+			cluster.restoreLedger()
+			cluster.checkBudgets(truth)
+			if !cluster.getBudget(late[0]).ConsentWithdrawn {
+				t.Error("the second restore has undone a withdrawal")
+			}
+		})
+	}
+}
+
+func TestPrepareAsksWhetherARestoreOfSecondVersionWasApplied(t *testing.T) {
+	t.Parallel()
+	cluster, truth := openReleasedBackup(t, 3)
+	ctx, source, first := t.Context(), cluster.openRepository(), testutil.Must(cluster.prepareReleasedBackup(truth))
+	index := testutil.Must(source.ReadIndex(ctx, first.RestoreID))
+	// Version 2 wrote neither these fields nor a record of the nodes that applied a restore.
+	index.Manifest, index.LostNodes = nil, nil
+	testutil.Must(source.NewWriter(index, nil).Commit(ctx))
+	for _, sourceID := range []string{index.Id, first.BackupID} {
+		truth.LostAt = time.Now().Format(time.RFC3339Nano)
+		_, err := cluster.prepareReleasedBackup(truth)
+		testutil.RequireErrorText(t, err, "version 2 prepared the restore "+index.Id)
+		if report := testutil.Must(cluster.prepareReleasedBackup(truth, sourceID)); report.BackupID != sourceID || report.PrecedesNodeReceipts != (sourceID == index.Id) {
+			t.Errorf("report is %+v, expected source %s, and precedes_node_receipts only for the restore", report, sourceID)
+		}
+	}
+}
+
+// The nodes of an earlier release have no fence, so a paused majority of them would be a second ledger.
+func TestPrepareOfAnEarlierBackupRefusesPausedNodes(t *testing.T) {
+	t.Parallel()
+	cluster, truth := openReleasedBackup(t, 3)
+	for _, node := range cluster.LedgerNodes[:2] {
+		// The kernel completes connections to a socket whose process accepts none.
+		defer testutil.Must(net.Listen("tcp", node.Address)).Close()
+	}
+	_, err := cluster.prepareReleasedBackup(truth)
+	testutil.RequireErrorText(t, err, "accepted a connection but did not answer")
+}

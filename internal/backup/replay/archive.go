@@ -1,0 +1,148 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// Snapshot is one group's key space at a log index, in the archive or in a backup.
+type Snapshot struct {
+	*statev1.ArchiveSnapshot
+	ReadChunk repository.ChunkReader
+}
+
+// LoadFunc returns a new store with the pairs of snapshot. It returns the first error of snapshot.ReadChunk.
+type LoadFunc func(snapshot Snapshot) (statestore.Store, error)
+
+// LoadInMemory is a [LoadFunc] for small key spaces.
+func LoadInMemory(snapshot Snapshot) (statestore.Store, error) {
+	store := statestore.MemoryStore{}
+	for _, chunk := range snapshot.Group.GetChunks() {
+		pairs, err := snapshot.ReadChunk(chunk)
+		if err != nil {
+			return nil, err
+		}
+		for _, pair := range pairs {
+			store.Set(pair.Key, pair.Value)
+		}
+	}
+	return store, nil
+}
+
+// ArchiveSource is the [Source] of one epoch. It replays as much as it can read, and records what is missing.
+type ArchiveSource struct {
+	archive       archive.Archive
+	load          LoadFunc
+	snapshotNames map[uint32][]archive.SnapshotName
+	backups       []Snapshot
+
+	mutex sync.Mutex // guards the fields below
+	// snapshots has the opened snapshot of each group.
+	snapshots map[uint32]*statev1.ArchiveSnapshot
+	coverage  Coverage
+}
+
+// Coverage describes what an [ArchiveSource] has read.
+type Coverage struct {
+	// UnarchivedBillionths is for [Plan].
+	UnarchivedBillionths uint64
+	// EndTimesUnixMs has the time of each group's last entry, or of its snapshot.
+	EndTimesUnixMs map[sharding.GroupID]int64
+	// Missing describes what the ledger has acknowledged and the archive lacks. A restore then needs a [Bound].
+	Missing []error
+}
+
+// NewArchiveSource lists the snapshots of stored. backups are further snapshots of the same epoch.
+func NewArchiveSource(ctx context.Context, stored archive.Archive, backups []Snapshot, load LoadFunc) (*ArchiveSource, error) {
+	snapshotNames, err := stored.ListSnapshots(ctx)
+	return &ArchiveSource{
+		archive: stored, load: load, snapshotNames: snapshotNames, backups: backups,
+		snapshots: map[uint32]*statev1.ArchiveSnapshot{}, coverage: Coverage{EndTimesUnixMs: map[sharding.GroupID]int64{}},
+	}, err
+}
+
+// GetCoverage must follow [Replay].
+func (source *ArchiveSource) GetCoverage() Coverage { return source.coverage }
+
+// OpenSnapshot implements [Source], with the newest snapshot that has no damage.
+func (source *ArchiveSource) OpenSnapshot(ctx context.Context, id sharding.GroupID) (statestore.Store, error) {
+	var candidates []Snapshot
+	var damage []error
+	for _, name := range source.snapshotNames[uint32(id)] {
+		snapshot, err := source.archive.ReadSnapshot(ctx, name)
+		if err == nil {
+			candidates = append(candidates, Snapshot{snapshot, func(chunk *statev1.ChunkReference) ([]*statev1.KeyValuePair, error) {
+				return source.archive.ReadChunk(ctx, uint32(id), chunk)
+			}})
+		} else if damage = append(damage, err); !repository.IsDamage(err) {
+			return nil, err
+		}
+	}
+	for _, backup := range source.backups {
+		if backup.Group.GroupId == uint32(id) {
+			candidates = append(candidates, backup)
+		}
+	}
+	slices.SortStableFunc(candidates, func(first, second Snapshot) int { return cmp.Compare(second.Index, first.Index) })
+	for _, candidate := range candidates {
+		store, err := source.load(candidate)
+		if damage = append(damage, err); repository.IsDamage(err) {
+			continue
+		}
+		source.mutex.Lock()
+		defer source.mutex.Unlock()
+		source.snapshots[uint32(id)] = candidate.ArchiveSnapshot
+		if len(source.snapshotNames[uint32(id)]) == 0 {
+			// No call waits for the archive before the group's first snapshot, and its absence hides any hole.
+			source.coverage.Missing = append(source.coverage.Missing, fmt.Errorf("%s has a backup, and no snapshot in the archive", id))
+		}
+		return store, err
+	}
+	return nil, errors.Join(append([]error{errors.New("no location has a readable snapshot")}, damage...)...)
+}
+
+// ReadLogs implements [Source].
+func (source *ArchiveSource) ReadLogs(ctx context.Context, ids []sharding.GroupID, apply func(sharding.GroupID, [][]byte) error) error {
+	afterIndexes := map[uint32]uint64{}
+	for _, id := range ids {
+		afterIndexes[uint32(id)] = source.snapshots[uint32(id)].Index
+	}
+	ends, err := source.archive.ReplayLog(ctx, afterIndexes, func(groupID uint32, entry archive.Entry) error {
+		return apply(sharding.GroupID(groupID), entry.Commands)
+	})
+	coverage := &source.coverage
+	if errors.Is(err, archive.ErrIncomplete) {
+		coverage.Missing = append(coverage.Missing, err)
+	} else if err != nil {
+		return err
+	}
+	for groupID, end := range ends {
+		// A leader uses a share only after a write that states it, so the group's last write has the one in force.
+		snapshot, billionths := source.snapshots[groupID], end.MaxUnarchivedBillionths
+		if end.Index == snapshot.Index {
+			billionths = max(billionths, snapshot.MaxUnarchivedBillionths)
+		}
+		coverage.UnarchivedBillionths = max(coverage.UnarchivedBillionths, billionths)
+		coverage.EndTimesUnixMs[sharding.GroupID(groupID)] = max(end.TimeUnixMs, snapshot.TimeUnixMs)
+	}
+	return nil
+}
+
+// ReadModel implements [Source].
+func (source *ArchiveSource) ReadModel(ctx context.Context, study string, version uint64) (weights, optimizerState []byte, err error) {
+	model, err := source.archive.ReadModel(ctx, study, version)
+	if repository.IsDamage(err) {
+		return nil, nil, nil
+	}
+	return model.GetWeights(), model.GetOptimizerState(), err
+}

@@ -1,0 +1,211 @@
+// Package replay builds a restored ledger's key spaces from an archive. It changes them only through Apply.
+//
+// [Replay] brings each group to the end of its archived log. Those ends are different instants, in no particular
+// order, so [Ledger.Restore] then gives each group what the others know, in one restore command.
+//
+// The package has no clock, randomness or file. With a ParallelCount of 1, its result and the order of its calls to a
+// [Source] depend only on its arguments, so that the simulation can run it.
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/machines"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/replication/storage"
+)
+
+const (
+	// maxOpenShardCount bounds the shards that are in memory at once. Each batch of them reads the log again.
+	maxOpenShardCount = 64
+	// flushIntervalBytes of commands separate two flushes of a group, which release what it keeps for the next one.
+	flushIntervalBytes = 256 << 20
+)
+
+// Source is an archive. It and its stores report a failure during a command by calling [storage.Fail].
+type Source interface {
+	// OpenSnapshot returns a writable store that has the group's snapshot. It is called once for each group.
+	OpenSnapshot(ctx context.Context, id sharding.GroupID) (statestore.Store, error)
+	// ReadLogs passes to apply the commands that follow the snapshots of ids, each group's in order. Calls for different
+	// groups may be concurrent.
+	ReadLogs(ctx context.Context, ids []sharding.GroupID, apply func(id sharding.GroupID, commands [][]byte) error) error
+	// ReadModel returns nil if the archive has no readable copy of the version outside its snapshots and logs.
+	ReadModel(ctx context.Context, study string, version uint64) (weights, optimizerState []byte, err error)
+}
+
+// group is one group's state. Only one goroutine uses it at a time.
+type group struct {
+	id    sharding.GroupID
+	store statestore.Store
+	// machine is nil while a shard is not in memory.
+	machine        *versioned.Machine
+	unflushedBytes int
+	// references is set for a shard, and recovery for a decision group.
+	references budget.References
+	recovery   *decision.Recovery
+}
+
+// Ledger is every group's state at the end of its archived log.
+type Ledger struct {
+	source        Source
+	layout        sharding.Layout
+	parallelCount int
+
+	catalog                *group
+	shards, decisionGroups []*group
+}
+
+// Replay opens each group's snapshot and applies its log. It works on parallelCount groups at a time.
+func Replay(ctx context.Context, source Source, layout sharding.Layout, parallelCount int) (*Ledger, error) {
+	ledger := &Ledger{source: source, layout: layout, parallelCount: parallelCount, catalog: &group{id: sharding.Catalog}}
+	for index := range uint32(layout.ShardCount) {
+		ledger.shards = append(ledger.shards, &group{id: sharding.MakeShardID(index)})
+	}
+	for index := range uint32(layout.DecisionGroupCount) {
+		ledger.decisionGroups = append(ledger.decisionGroups, &group{id: sharding.MakeDecisionGroupID(index)})
+	}
+
+	// The shards are first, because their holds select the decisions that a decision group's replay must keep.
+	for shards := range slices.Chunk(ledger.shards, maxOpenShardCount) {
+		if err := ledger.replayGroups(ctx, shards, func(*group) {}); err != nil {
+			return nil, err
+		}
+		if err := ledger.visitGroups(ctx, shards, func(shard *group) error {
+			shard.references = shard.machine.StateMachine.(*budget.Shard).ListReferences()
+			if len(ledger.shards) > maxOpenShardCount {
+				shard.closeMachine()
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	holdsByGroup := map[uint32][]decision.ShardHold{}
+	for _, shard := range ledger.shards {
+		for _, id := range shard.references.Holds {
+			holdsByGroup[id.GetDecisionGroup()] = append(holdsByGroup[id.GetDecisionGroup()],
+				decision.ShardHold{Shard: shard.id.GetIndex(), Sequence: id.GetSequence()})
+		}
+	}
+	return ledger, ledger.replayGroups(ctx, append([]*group{ledger.catalog}, ledger.decisionGroups...), func(opened *group) {
+		if machine, isDecisionGroup := opened.machine.StateMachine.(*decision.Group); isDecisionGroup {
+			opened.recovery = machine.StartRecovery(holdsByGroup[opened.id.GetIndex()])
+		}
+	})
+}
+
+// replayGroups calls prepare for each of groups between its snapshot and its log.
+func (ledger *Ledger) replayGroups(ctx context.Context, groups []*group, prepare func(*group)) error {
+	if err := ledger.visitGroups(ctx, groups, func(opened *group) (err error) {
+		if opened.store, err = ledger.source.OpenSnapshot(ctx, opened.id); err != nil {
+			return err
+		}
+		if err = opened.openMachine(); err == nil {
+			prepare(opened)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	var ids []sharding.GroupID
+	groupsByID := map[sharding.GroupID]*group{}
+	for _, opened := range groups {
+		ids, groupsByID[opened.id] = append(ids, opened.id), opened
+	}
+	return ledger.source.ReadLogs(ctx, ids, func(id sharding.GroupID, commands [][]byte) error {
+		return groupsByID[id].run(func(replayed *group) error {
+			for _, command := range commands {
+				replayed.machine.Apply(command)
+				replayed.unflushedBytes += len(command)
+			}
+			if replayed.unflushedBytes >= flushIntervalBytes {
+				replayed.machine.Flush()
+				replayed.unflushedBytes = 0
+			}
+			return nil
+		})
+	})
+}
+
+func (ledger *Ledger) visitGroups(ctx context.Context, groups []*group, visit func(*group) error) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(ledger.parallelCount)
+	for _, visited := range groups {
+		visits.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return visited.run(visit)
+		})
+	}
+	return visits.Wait()
+}
+
+// run returns the error of visit, or of a [storage.Fail] in it, with the group's name.
+func (group *group) run(visit func(*group) error) (err error) {
+	failure := storage.CatchFailure(func() { err = visit(group) })
+	if err = cmp.Or(failure, err); err != nil {
+		return fmt.Errorf("%s: %w", group.id, err)
+	}
+	return nil
+}
+
+func (group *group) openMachine() (err error) {
+	if group.machine == nil {
+		group.machine, err = machines.Open(group.id, group.store, func(err error) { storage.Fail("%w", err) })
+	}
+	return err
+}
+
+func (group *group) closeMachine() {
+	group.machine.Flush()
+	group.machine = nil
+}
+
+// result is the answer of any state machine.
+type result interface {
+	proto.Message
+	GetError() *pomonav1.Error
+}
+
+// tryCommand applies a command of the current version, and returns its rejection, if any.
+func (group *group) tryCommand(command proto.Message, answer result) error {
+	group.machine.Apply(statestore.Marshal(&statev1.VersionCommand{EnterVersion: clusterversion.Current}))
+	if err := proto.Unmarshal(group.machine.Apply(statestore.Marshal(command)), answer); err != nil || answer.GetError() == nil {
+		return err
+	}
+	return apierror.FromDetail(answer.GetError())
+}
+
+// applyCommand is tryCommand for a command that must succeed.
+func (group *group) applyCommand(command proto.Message, answer result) {
+	if err := group.tryCommand(command, answer); err != nil {
+		storage.Fail("%w", err)
+	}
+}
+
+func (group *group) runQuery(query proto.Message, answer result) {
+	if err := proto.Unmarshal(group.machine.Query(statestore.Marshal(query)), answer); err != nil {
+		storage.Fail("%w", err)
+	}
+}
+
+// GetCatalog returns the catalog, which the caller must not change.
+func (ledger *Ledger) GetCatalog() *catalog.Catalog {
+	return ledger.catalog.machine.StateMachine.(*catalog.Catalog)
+}

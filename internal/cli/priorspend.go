@@ -191,8 +191,8 @@ The command exits with code 1 while an upgrade is still converting prior spend, 
 			if err := app.printResult(result, result.printText); err != nil || result.UnmigratedCount == 0 {
 				return err
 			}
-			return fmt.Errorf("the upgrade has yet to convert the prior spend of %s, so repeat the command. A merged person stays "+
-				"unconverted while a restore has lost one of the tokens: have the hospitals repeat their imports",
+			return fmt.Errorf("the upgrade has yet to convert the prior spend of %s, so repeat the command. If that number stops falling "+
+				"while 'pomona status' is healthy, an earlier restore has lost a merged token: have the hospitals repeat their imports",
 				formatCount(result.UnmigratedCount, "patient"))
 		}),
 	}

@@ -201,3 +201,18 @@ func TestMigrationNeverLowersASpendAndRepeatedImportsMakeItExact(t *testing.T) {
 		})
 	}
 }
+
+func TestMigrationListsATotalThatWasStatedForAMergedPerson(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third, 2)
+	ledger.mustImport("north", 0, 3)
+	ledger.mustImport("north", 1, 4)
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	ledger.mustImport("north", 0, 8)
+	ledger.migrateShards()
+	if _, mayRepeatCount, _ := ledger.countReviews(); mayRepeatCount != 1 {
+		t.Errorf("%d persons are listed, expected 1", mayRepeatCount)
+	}
+	ledger.expectCommitted(0, 8+4)
+	testutil.RequireNoError(t, ledger.correctEntry(1, "hospital:north:", 0))
+	ledger.expectCommitted(0, 8)
+}

@@ -69,7 +69,11 @@ func (shard *Shard) declareEntry(index patient.Index, source *spendSource, named
 	record := shard.readPriorSpend(index)
 	set, added := record.SpendEntries, source.makeEntry(namedIndex, units)
 	previousUnits, wasUnbounded := sumEntries(set)
-	if stored := findEntry(set, added); !slices.Contains(stored.GetReplacedUnits(), units) {
+	stored := findEntry(set, added)
+	isReplaced := slices.ContainsFunc(set.Entries, func(entry *statev1.SpendEntry) bool {
+		return slices.Contains(entry.ReplacedUnits, units) && (entry == stored || mayBeSameImport(entry, source.hospital, namedIndex))
+	})
+	if !isReplaced {
 		// After a merge, hospitals list the kept token in place of the duplicate, often with the duplicate's value.
 		added.MayRepeat = record.Merge != nil && added.Origin == originHospital
 		entryCount, isStored := len(set.Entries), slices.ContainsFunc(stored.GetValues(), func(value *statev1.SpendValue) bool {

@@ -61,16 +61,16 @@ func findEntry(set *statev1.SpendEntrySet, sought *statev1.SpendEntry) *statev1.
 	return nil
 }
 
-// getEntryUnits returns the value that stands, which is zero for a void entry.
+// getEntryUnits returns the value that stands, which is zero for a void or nil entry.
 func getEntryUnits(entry *statev1.SpendEntry) uint64 {
-	if len(entry.Values) == 0 {
+	if len(entry.GetValues()) == 0 {
 		return 0
 	}
 	return entry.Values[0].Units
 }
 
 func isEntryUnbounded(entry *statev1.SpendEntry, order uint32) bool {
-	return len(entry.Values) > 0 && entry.Values[0].Order < order
+	return len(entry.GetValues()) > 0 && entry.Values[0].Order < order
 }
 
 // addEntry makes set the union of itself and added, of which it takes ownership.
@@ -81,6 +81,7 @@ func addEntry(set *statev1.SpendEntrySet, added *statev1.SpendEntry) {
 		return
 	}
 	entry := set.Entries[position]
+	entry.MayRepeat = entry.MayRepeat || added.MayRepeat && getEntryUnits(added) > getEntryUnits(entry)
 	entry.Values = selectStrongestValues(slices.Concat(entry.Values, added.Values))
 	entry.ReplacedUnits = sortDistinct(slices.Concat(entry.ReplacedUnits, added.ReplacedUnits))
 }
@@ -163,6 +164,9 @@ func isEntryCounted(set *statev1.SpendEntrySet, position int) bool {
 // mayRepeatAnother reports whether entry may be the same spend as another entry of set, which is then counted twice.
 func mayRepeatAnother(set *statev1.SpendEntrySet, entry *statev1.SpendEntry) bool {
 	return entry.MayRepeat && len(entry.Values) > 0 && slices.ContainsFunc(set.Entries, func(other *statev1.SpendEntry) bool {
+		if !isEntryCounted(set, slices.Index(set.Entries, other)) {
+			return false
+		}
 		hasHospital := other.Origin == originHospital || other.Origin == originUnmatched
 		return other != entry && len(other.Values) > 0 &&
 			(!hasHospital || mayHaveStated(entry, other.Hospital) || entry.Origin == originFirstVersion && getEntryUnits(other) == getEntryUnits(entry))

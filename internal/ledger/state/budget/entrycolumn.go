@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,23 +15,24 @@ import (
 )
 
 // The entries of one import differ only in their patient and their units. The rest is a template, which the shard stores
-// once. A patient whose only entry is charged in full needs just the template's number, because the priorSpendUnits
+// once. A patient with one spend that is charged in full needs just the template's number, because the priorSpendUnits
 // column has the units. So reading or changing an entry takes the same time with any number of hospitals.
 //
-//	"j" number:8   SpendEntry without patient_index and units. Numbers are consecutive from 1.
+//	"j" number:8   SpendEntrySet with only entries, without patient_index and units. Numbers are consecutive from 1.
 //	"i" page:8     per slot of a whole page: template number:2, or zero. A page without any is absent.
 const (
 	templatePrefix     = 'j'
 	templatePagePrefix = 'i'
 	templateNumberSize = 2
 
-	// maxTemplateSourceCount allows the operator and one hospital. Combinations of hospitals would exhaust the numbers.
-	maxTemplateSourceCount = 2
+	// maxCombinedTemplateNumber is the last number that a template with several hospitals can get. Their combinations
+	// would otherwise leave no number for later imports.
+	maxCombinedTemplateNumber = 1 << 14
 )
 
 type entryColumn struct {
 	// templates is indexed by number - 1. numbers is its inverse, by the template's encoding.
-	templates []*statev1.SpendEntry
+	templates []*statev1.SpendEntrySet
 	numbers   map[string]uint16
 	pages     [patient.MaxSlotCount / pageSlotCount]*[pageSlotCount]uint16
 	isDirty   [patient.MaxSlotCount / pageSlotCount]bool
@@ -54,12 +56,16 @@ func (column *entryColumn) setNumber(slot uint32, number uint16) {
 	(*page)[slot%pageSlotCount], column.isDirty[slot/pageSlotCount] = number, true
 }
 
-// internTemplate returns the number of the template of entry, which must have one value and no replaced_units. It stores
-// a new template, and returns zero if no number is free.
-func (column *entryColumn) internTemplate(store statestore.Store, entry *statev1.SpendEntry) uint16 {
-	template := copyWithUnits(entry, 0)
+// internTemplate returns the number of the template of entries, each of which must have one value and no replaced_units.
+// It stores a new template, and returns zero if no number is free.
+func (column *entryColumn) internTemplate(store statestore.Store, entries ...*statev1.SpendEntry) uint16 {
+	template, maxNumber := &statev1.SpendEntrySet{Entries: copyEntries(entries, 0, 0)}, math.MaxUint16
+	// The source hospitals always include the operator.
+	if len(entries) > 1 || len(entries[0].SourceHospitals) > 2 {
+		maxNumber = maxCombinedTemplateNumber
+	}
 	encoded := statestore.Marshal(template)
-	if number, found := column.numbers[string(encoded)]; found || len(column.templates) == math.MaxUint16 {
+	if number, found := column.numbers[string(encoded)]; found || len(column.templates) >= maxNumber {
 		return number
 	}
 	number := column.appendTemplate(template, encoded)
@@ -67,15 +73,22 @@ func (column *entryColumn) internTemplate(store statestore.Store, entry *statev1
 	return number
 }
 
-// copyWithUnits returns the fields of entry that a template has, with units as its only value.
-func copyWithUnits(entry *statev1.SpendEntry, units uint64) *statev1.SpendEntry {
-	return &statev1.SpendEntry{
-		Origin: entry.Origin, Hospital: entry.Hospital, SpendId: entry.SpendId, SourceHospitals: entry.SourceHospitals, MayRepeat: entry.MayRepeat,
-		Values: []*statev1.SpendValue{{Units: units, Order: entry.Values[0].Order, Shared: entry.Values[0].Shared}},
+// copyEntries returns the fields of entries that a template has, for the patient at index and with units as each one's value.
+func copyEntries(entries []*statev1.SpendEntry, index patient.Index, units uint64) []*statev1.SpendEntry {
+	copies := make([]*statev1.SpendEntry, len(entries))
+	for position, entry := range entries {
+		copies[position] = &statev1.SpendEntry{
+			Origin: entry.Origin, Hospital: entry.Hospital, SpendId: entry.SpendId, SourceHospitals: entry.SourceHospitals, MayRepeat: entry.MayRepeat,
+			Values: []*statev1.SpendValue{{Units: units, Order: entry.Values[0].Order, Shared: entry.Values[0].Shared}},
+		}
+		if entry.Origin != originSpendID {
+			copies[position].PatientIndex = index
+		}
 	}
+	return copies
 }
 
-func (column *entryColumn) appendTemplate(template *statev1.SpendEntry, encoded []byte) (number uint16) {
+func (column *entryColumn) appendTemplate(template *statev1.SpendEntrySet, encoded []byte) (number uint16) {
 	column.templates = append(column.templates, template)
 	number = uint16(len(column.templates))
 	column.numbers[string(encoded)] = number
@@ -85,10 +98,11 @@ func (column *entryColumn) appendTemplate(template *statev1.SpendEntry, encoded 
 func (column *entryColumn) load(store statestore.Reader) (err error) {
 	column.numbers = map[string]uint16{}
 	store.Scan([]byte{templatePrefix}, []byte{templatePrefix + 1}, func(key, encoded []byte) bool {
-		template := new(statev1.SpendEntry)
+		template := new(statev1.SpendEntrySet)
 		err = proto.Unmarshal(encoded, template)
 		number := column.appendTemplate(template, encoded)
-		if err != nil || len(template.Values) != 1 || binary.BigEndian.Uint64(key[1:]) != uint64(number) {
+		isMalformed := slices.ContainsFunc(template.Entries, func(entry *statev1.SpendEntry) bool { return len(entry.Values) != 1 })
+		if err != nil || isMalformed || binary.BigEndian.Uint64(key[1:]) != uint64(number) {
 			err = errors.Join(fmt.Errorf("entry template %d is missing or corrupt", number), err)
 		}
 		return err == nil
@@ -134,11 +148,7 @@ func (shard *Shard) readColumnEntries(index patient.Index) *statev1.SpendEntrySe
 	slot := patient.GetSlot(index)
 	set := &statev1.SpendEntrySet{Order: shard.getOrder(slot), TokenCount: 1}
 	if number := shard.entryColumn.getNumber(slot); number > 0 {
-		entry := copyWithUnits(shard.entryColumn.templates[number-1], shard.priorSpendUnits[slot])
-		if entry.Origin != originSpendID {
-			entry.PatientIndex = index
-		}
-		set.Entries = []*statev1.SpendEntry{entry}
+		set.Entries = copyEntries(shard.entryColumn.templates[number-1].Entries, index, shard.priorSpendUnits[slot])
 	}
 	return set
 }
@@ -146,14 +156,16 @@ func (shard *Shard) readColumnEntries(index patient.Index) *statev1.SpendEntrySe
 // writeColumnEntry sets the patient's template number, and reports whether that describes record once it is charged.
 func (shard *Shard) writeColumnEntry(index patient.Index, record *statev1.PriorSpendRecord) (isStored bool) {
 	slot, entries := patient.GetSlot(index), record.SpendEntries.Entries
+	totalUnits, isUnbounded := sumEntries(record.SpendEntries)
+	// Several entries each have the total if hospitals have shared one value.
+	needsRecord := func(entry *statev1.SpendEntry) bool {
+		return len(entry.Values) != 1 || getEntryUnits(entry) != totalUnits || len(entry.ReplacedUnits) > 0 ||
+			entry.Origin != originSpendID && entry.PatientIndex != index
+	}
 	var number uint16
-	if record.Merge == nil && len(entries) == 1 {
-		entry := entries[0]
-		if len(entry.Values) == 1 && len(entry.ReplacedUnits) == 0 && len(entry.SourceHospitals) <= maxTemplateSourceCount &&
-			(entry.Origin == originSpendID || entry.PatientIndex == index) && !isEntryUnbounded(entry, record.SpendEntries.Order) &&
-			getEntryUnits(entry) <= shard.priorSpendUnits[slot]+*shard.getMutableBalance(slot) {
-			number = shard.entryColumn.internTemplate(shard.store, entry)
-		}
+	if record.Merge == nil && len(entries) > 0 && !isUnbounded && !slices.ContainsFunc(entries, needsRecord) &&
+		totalUnits <= shard.priorSpendUnits[slot]+*shard.getMutableBalance(slot) {
+		number = shard.entryColumn.internTemplate(shard.store, entries...)
 	}
 	shard.entryColumn.setNumber(slot, number)
 	return number > 0 || record.Merge == nil && len(entries) == 0

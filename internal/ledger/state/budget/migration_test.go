@@ -81,6 +81,16 @@ func TestRaiseOfAFirstVersionValueCountsOnceAfterItsRepetitionOrCorrection(t *te
 	corrected.expectSpend(50, false, raise, repetition)
 }
 
+func TestRepeatedImportDoesNotUndoTheCorrectionOfAFirstVersionValue(t *testing.T) {
+	shard := newUpgradedShard(t, 30, []string{"north"})
+	shard.migrate()
+	shard.mustApply(makeCorrection("version-1:INDEX", 3, 1))
+	shard.expectSpend(3, false, testValue{"north", 30, 8, false})
+	shard.expectSpend(3, false, testValue{"north", 3, 8, false})
+	// The corrected file has replaced the entry, which keeps its correction.
+	shard.expectSpend(3, false, testValue{"north", 30, 8, false})
+}
+
 func TestHospitalsValueIsAddedToOperatorsFirstVersionValue(t *testing.T) {
 	value := testValue{"north", 35, 8, false}
 	for _, thirdVersionValues := range [][]testValue{nil, {value}} {
@@ -185,7 +195,6 @@ func TestMigrationKeepsEachKindOfTotalInBoundedCommands(t *testing.T) {
 	for _, command := range imports {
 		shard.mustApply(command)
 	}
-	shard.mustApply(makeReserve(0, 1, nil))
 	expectedUnits := slices.Clone(shard.readBalances(0, patientCount))
 
 	versioned.WriteVersion(shard.store, clusterversion.Fourth)
@@ -204,7 +213,7 @@ func TestMigrationKeepsEachKindOfTotalInBoundedCommands(t *testing.T) {
 	if !slices.Equal(shard.readBalances(0, patientCount), expectedUnits) || len(shard.listReviews().Persons) > 0 {
 		t.Errorf("a balance has changed, or persons are listed: %v", shard.listReviews())
 	}
-	if itemizedCount := shard.itemized.GetCardinality(); itemizedCount != recordCount+1000 || shard.declarers.Len()+shard.sharers.Len() > 0 {
-		t.Errorf("%d patients have a record, expected only the %d with two entries, and no row of version 3", itemizedCount, recordCount+1000)
+	if itemizedCount := shard.itemized.GetCardinality(); itemizedCount != recordCount || shard.declarers.Len()+shard.sharers.Len() > 0 {
+		t.Errorf("%d patients have a record, expected only the %d with two spends, and no row of version 3", itemizedCount, recordCount)
 	}
 }

@@ -130,11 +130,20 @@ func convertValue(origin statev1.SpendOrigin, index patient.Index, value *statev
 func addImportedEntry(set *statev1.SpendEntrySet, hospitalName string, namedIndex patient.Index, added *statev1.SpendEntry) {
 	value := added.Values[0]
 	set.Entries = slices.DeleteFunc(set.Entries, func(entry *statev1.SpendEntry) bool {
-		isOfToken := entry.Origin == originUnmatched ||
-			(entry.Origin == originFirstVersion || entry.Origin == originRestored) && entry.PatientIndex == namedIndex
-		return isOfToken && mayHaveStated(entry, hospitalName) && getEntryUnits(entry) == value.Units && entry.Values[0].Order <= value.Order
+		isRepeated := mayBeSameImport(entry, hospitalName, namedIndex) && getEntryUnits(entry) == value.Units && entry.Values[0].Order <= value.Order
+		if isRepeated {
+			added.ReplacedUnits = sortDistinct(append(added.ReplacedUnits, entry.ReplacedUnits...))
+		}
+		return isRepeated
 	})
 	addEntry(set, added)
+}
+
+// mayBeSameImport reports whether entry was migrated without an ID, and may be from the hospital's row for the token at namedIndex.
+func mayBeSameImport(entry *statev1.SpendEntry, hospitalName string, namedIndex patient.Index) bool {
+	isOfToken := entry.Origin == originUnmatched ||
+		(entry.Origin == originFirstVersion || entry.Origin == originRestored) && entry.PatientIndex == namedIndex
+	return isOfToken && mayHaveStated(entry, hospitalName)
 }
 
 // deleteMatchedValues follows the absorption of duplicates. Version 3 stored a value for a merged person both at the

@@ -22,7 +22,7 @@ import (
 //	"o" hospital name    HospitalRecord
 //	"d" hospital name    HospitalRecord, with the patients whose prior spend it declared (cluster versions 2 and 3)
 //	"e" hospital name    the same for prior spend that it declared as shared (cluster version 3)
-//	"i", "j"             single entries of prior spend (cluster version 4); see entrycolumn.go
+//	"i", "j"             the entries of patients who are not itemized (cluster version 4); see entrycolumn.go
 //	"q" slot:8           PriorSpendRecord (cluster version 2)
 //	"m" policy ID:1      a patient set; see mergedpolicy.go (cluster version 3)
 //	"h" hold key:8       Reserve, with the admitted patients as its set or its delta; see roundset.go

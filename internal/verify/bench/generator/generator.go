@@ -261,7 +261,6 @@ func (generator *Generator) newLedger(principal identity.Principal, addresses ..
 	if err != nil {
 		return nil, err
 	}
-	config.DiscardReceipts = true
 	return client.NewLedger(config)
 }
 

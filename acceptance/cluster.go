@@ -93,7 +93,7 @@ func (cluster *cluster) readCommandOutput(ctx context.Context, arguments ...stri
 	return output, nil
 }
 
-// createDeployment takes the keys and configurations of a development cluster, discards its data,
+// createDeployment takes the keys and configurations of a development cluster, discards its data and archive,
 // adds relays and proxies, and initializes the ledger nodes. It starts no server.
 func (cluster *cluster) createDeployment(ctx context.Context) error {
 	cluster.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250))
@@ -105,7 +105,7 @@ func (cluster *cluster) createDeployment(ctx context.Context) error {
 		"--hospitals", strconv.Itoa(hospitalCount), "--shards", strconv.Itoa(shardCount),
 		"--decision-groups", strconv.Itoa(decisionGroupCount), "--replicas", strconv.Itoa(cluster.replicaCount))
 	downErr := cluster.runCommand(context.WithoutCancel(ctx), "dev", "down", "--dir", cluster.directory)
-	if err := errors.Join(upErr, downErr, os.RemoveAll(cluster.getPath("data"))); err != nil {
+	if err := errors.Join(upErr, downErr, os.RemoveAll(cluster.getPath("data")), os.RemoveAll(cluster.getPath("archive"))); err != nil {
 		return err
 	}
 	paths, err := filepath.Glob(cluster.getPath("*.toml"))
@@ -196,7 +196,8 @@ func (cluster *cluster) addServer(ctx context.Context, role string, index int) e
 		return err
 	}
 	if role == roleLedger && index < initialNodeCount {
-		return cluster.runCommand(ctx, "ledger", "init", "--config", path)
+		// "dev up" has consumed this file, with which the node gets the ledger ID that the test keys have signed.
+		return errors.Join(os.WriteFile(path+".first-init", nil, 0o600), cluster.runCommand(ctx, "ledger", "init", "--config", path))
 	}
 	return nil
 }

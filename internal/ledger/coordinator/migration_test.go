@@ -9,6 +9,8 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -215,4 +217,43 @@ func TestMigrationListsATotalThatWasStatedForAMergedPerson(t *testing.T) {
 	ledger.expectCommitted(0, 8+4)
 	testutil.RequireNoError(t, ledger.correctEntry(1, "hospital:north:", 0))
 	ledger.expectCommitted(0, 8)
+}
+
+func (ledger *memoryLedger) getShard(number int) *budget.Shard {
+	return ledger.machines[sharding.MakeShardID(ledger.findShard(makeTokenDigest(number)))].(*budget.Shard)
+}
+
+// makeReceipt returns what the restore of a backup of version 2 or 3 replays for one of north's values.
+func makeReceipt(number int, units uint64, isSeparate bool) budget.Declaration {
+	return budget.Declaration{Digest: makeToken(number).GetDigest(), Hospital: "north", Units: units, Order: highPolicy.Order, IsSeparate: isSeparate}
+}
+
+func TestMigrationKeepsADuplicatesValueThatARestoreReplayed(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Third-1, 2)
+	ledger.mustImport("north", 0, 5)
+	ledger.mergeAtSecondVersion(0, 1, 0, 0)
+	ledger.enterVersion(clusterversion.Third)
+	duplicate := ledger.getShard(1).RestoreDuplicate(makeToken(1).GetDigest(), []budget.Declaration{makeReceipt(1, 4, true)})
+	ledger.getShard(0).RaiseMergedSpend(makeToken(0).GetDigest(), []budget.DuplicateSpend{duplicate})
+	ledger.migrateShards()
+	ledger.expectCommitted(0, 5+4)
+	ledger.mustImport("north", 1, 4)
+	ledger.expectCommitted(0, 5+4)
+}
+
+// A restore of version 3 adds the total that a hospital restated between two merges, or keeps it without its token.
+func TestCorrectionRemovesATotalThatARestoreReplayedBetweenTwoMerges(t *testing.T) {
+	for _, isSeparate := range []bool{true, false} {
+		ledger := newEnrolledLedger(t, clusterversion.Third, 3)
+		ledger.mustImport("north", 1, 30)
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+		ledger.getShard(0).RestoreDeclaration(makeReceipt(0, 35, isSeparate))
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 2)))
+		ledger.migrateShards()
+		ledger.expectCommitted(0, 30+35)
+		ledger.mustImport("north", 0, 35)
+		ledger.expectCommitted(0, 30+35)
+		testutil.RequireNoError(t, ledger.correctEntry(1, "hospital:north:", 0))
+		ledger.expectCommitted(0, 35)
+	}
 }

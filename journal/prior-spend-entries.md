@@ -1,0 +1,78 @@
+# Prior spend as entries with IDs
+
+## Problem
+
+Version 3 [computed a total from a set of values](prior-spend-function.md), and guessed from equal amounts and from the time of a merge
+whether two values were one spend. Each guess was wrong for somebody, and nothing could correct a total. That left eight known issues. The
+search for a value's other hospitals also made an import of 3M patients 2.3 times as slow with 600 hospitals as with 60.
+
+## The contract
+
+An entry has an ID. The highest value of an ID stands, IDs add, and a merge is the union. The operator can lower an entry, so every
+other rule may choose the higher total.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What names the token in a default ID? | Its digest, or its patient index | The index. It is 4 bytes, and may appear in the access log. The ledger has no tokens, so a list of patients needs indexes anyway. |
+| `shares_prior_spend` | Map it to one reserved ID: two hospitals' shared 3 and 5 then count as 5, which is less than version 3 promised. Map it to an ID made of the amount: raising a shared 7 to 8 gives 15. | It stays a flag of the default entry, and the sum skips a flagged value that equals another. That is one function, and keeps the documented totals. |
+| A correction, followed by the hospital's routine import of the same wrong file | "The highest value stands" undoes the correction every week | An entry remembers the values that corrections replaced. Those are a conflict and change nothing. |
+| A correction, followed by a repeated merge | A revision number in each entry loses a value that is forwarded while the merge is pending, because its revision is 0 | The kept token absorbs each duplicate once. A count suffices, because the catalog's list of a person's tokens only grows at its end. |
+| A value for a duplicate | Forward it only, as version 3 did | Store it at the duplicate and forward it. It then does not matter whether the merge reads before or after, or whether a restore has lost the kept token. |
+
+The price is that a hospital which replaces a duplicate by the kept token, and keeps the value, states a second spend. Version 3 counted that once,
+and for the same reason counted separate values of 6 and 5 as 6. The import reports a conflict, and the person is listed for review.
+
+## Storage
+
+| Design | Verdict |
+| --- | --- |
+| A bitmap of patients for each hospital, as before | Finding a patient's hospital searches them all |
+| A record on disk for each patient | 14M writes to the store for the first import |
+| A 2-byte column that names a template: the entries without their patient and amount | Chosen. It adds 28 MB to a replica of 14M patients, and nothing for pages without prior spend. |
+
+A first version allowed one entry in a template. A patient whose value two hospitals share then needed a record, where version 3 needed two bits. Templates
+now hold several entries. Combinations of hospitals may take only the first quarter of the numbers, and get records after that.
+
+`BenchmarkImportPriorSpend` imports 3M patients into three processes, a quarter of them at two hospitals. The machine was shared, with a load of 38 on 32 cores.
+
+| Second hospital's value | 60 hospitals | 600 hospitals |
+| --- | --- | --- |
+| Separate | 2.2, 3.2, 3.3 s | 2.2, 2.3, 3.7 s |
+| Shared | 1.5, 1.6, 3.2 s | 1.4, 2.2, 2.2 s |
+
+At a load of up to 270, an earlier run took 1.5 to 1.9 times as long with 600. A profile showed 1.08 times the CPU time in `Apply`, and the rest is
+probably the latency of five times as many calls.
+
+## The migration
+
+Converting a record when a command first touches it, as version 3 did, keeps every old format alive in every code path. Instead the leader proposes
+commands that convert up to 8,192 slots each, and a cursor determines each slot's format. Imports wait meanwhile, and reservations do not. A cluster of
+version 3 with 3M patients, 750,000 of them with two values, converted in 12 s on the shared machine.
+
+A kept token's shard knows neither its duplicates' indexes nor the values that version 3 hid in a maximum. So the person is denied until one
+command has brought the duplicates' entries. Keeping the old total meanwhile would avoid a denial of seconds, but that total can be too low.
+
+| Old state | Conversion | Why |
+| --- | --- | --- |
+| A value of version 1, or a total that version 2 restored | An entry of its own. An import of the same amount by a possible source replaces it. | Giving it to the only hospital undercounts if the operator stated it. Adding every repetition would double all such patients at the next import. So a raise without a repetition now counts twice, and is listed. |
+| Values after a merge, at version 3 | One entry for each named token | Their sum is an upper bound of the hospital's total |
+| A record that version 2 wrote, on a shard that has seen a policy of lower order | Unbounded | Version 2 kept the highest value with the order of the latest one, so no bound is known |
+
+We considered the last rule for every record of version 3 too, because version 3 could convert such a record and leave no trace of its origin. That would deny
+each patient of a higher-order policy who has values of two hospitals, also on ledgers that never ran version 2. The upgrade steps ask for that
+import to be repeated instead. They do the same for a value that a restore of version 3 replayed for a merged person, which has lost its token.
+
+## What the tests found
+
+- The random histories of versions 1 to 3 found, in 1 of 300 seeds, a value of version 1 that version 2 had doubled and that the review did not list.
+- The test of a lost total showed that version 3 forgot the total if the first enrollment stated more. The lost patient's record still has it, so the migration reads that.
+- The upgrade of a real cluster listed nobody, although one merged person had a raised value: the union dropped the flag of the later value.
+- Rereading the manual against the code showed that a repeated import undid the correction of a value of version 1, because its ID differs.
+
+## Merges after a restore, and hospitals' accounts
+
+A restore's share is direct spend without an access record, which used to exhaust a merged person. A restore from the archive loses only unsampled
+transactions, so up to twice the share now counts as unsampled, and the merge charges twice the smaller amount. A transaction whose outcome was lost has
+no record of its sampling. It is harmless if it had one of the tokens, and otherwise still needs `--assume-unsampled`.
+
+An account knows totals, and not which uploads two tokens shared. So it takes the overlap from the ledger, which can only lower what the account permits.

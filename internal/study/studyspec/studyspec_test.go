@@ -65,7 +65,7 @@ func TestExplicitZeroIsNotReplacedByDefault(t *testing.T) {
 	adam := definition.Optimizer.GetAdam()
 	definition.MaxDropout, adam.Beta1, adam.Beta2 = new(0.0), new(0.0), new(0.0)
 	spec := newSpec(t, definition)
-	if maxDropout, optimizer := spec.GetTrainingMechanism().Settings.MaxDropout, spec.GetModelOptimizer(); maxDropout != 0 || optimizer.Beta1 != 0 ||
+	if maxDropout, optimizer := spec.GetTrainingMechanism().MaxDropout, spec.GetModelOptimizer(); maxDropout != 0 || optimizer.Beta1 != 0 ||
 		optimizer.Beta2 != 0 {
 		t.Errorf("max_dropout is %v and the optimizer %+v, expected 0 for max_dropout and both betas", maxDropout, optimizer)
 	}

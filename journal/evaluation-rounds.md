@@ -66,6 +66,8 @@ The interval is then a function of the released sum alone, right for any roster 
 to 12% in one round. So do the histogram's empty bins, the spread of repeated evaluations, and far more exactly one update of a large model. No right interval can hide it without
 adding noise. It gives the ratio m/h roughly, and no count.
 
+A real round of 40 patients gave the count 0 with the interval [0, 0], from a negative sum. Such an interval is now moved with its value, so it keeps its width.
+
 Ratios use Fieller's interval, since a group's positives may be only a few times their noise.
 
 ## The default noise
@@ -90,6 +92,11 @@ a study of 20 rounds that costs 1/150 of epsilon 8 at delta 1e-8.
 
 The standard error is 0.5%. The values near 97.5% are of a fraction that is exactly 0, which an interval can miss on one side only. The intervals are right and
 wide: with 1,000 positives, this share tells a working model from a useless one, and does not rank two models.
+
+## Encoding cost
+
+The first encoder returned the whole vector. With 64 groups and 1,024 bins that took about 300 µs for each patient, and a real round missed its deadline. A patient is in only one
+block of each attribute, so the encoder now returns those segments, and the accumulator clips them together. That is 26 µs, and 15 µs with the defaults, on a shared machine.
 
 ## Storage
 

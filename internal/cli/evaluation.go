@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 
@@ -40,7 +39,7 @@ func newFigureResults(figures *pomonav1.EvaluationFigures) figureResults {
 
 // isUninformative reports whether the interval is the figure's whole range, in which case the value is only noise.
 func (estimate estimateResult) isUninformative() bool {
-	return estimate.Upper == nil || estimate.Lower == 0 && *estimate.Upper == 1
+	return estimate.Upper == nil || estimate.Lower == 0 && *estimate.Upper == 1 || estimate.Lower < 0 && estimate.Lower == -*estimate.Upper
 }
 
 // formatInterval prints two significant digits of the interval's width, and at most six decimals.
@@ -48,8 +47,7 @@ func (estimate estimateResult) formatInterval() string {
 	if estimate.isUninformative() {
 		return "unknown"
 	}
-	width := cmp.Or(*estimate.Upper-estimate.Lower, 0.1)
-	decimalCount := int(min(max(1-math.Floor(math.Log10(width)), 0), 6))
+	decimalCount := int(min(max(1-math.Floor(math.Log10(*estimate.Upper-estimate.Lower)), 0), 6))
 	return fmt.Sprintf("%.[1]*[2]f [%.[1]*[3]f, %.[1]*[4]f]", decimalCount, estimate.Value, estimate.Lower, *estimate.Upper)
 }
 

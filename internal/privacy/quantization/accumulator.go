@@ -62,24 +62,40 @@ func (accumulator *Accumulator) AddGradient(gradient []float32) error {
 	if err := accumulator.checkGradientLength(len(gradient)); err != nil {
 		return err
 	}
-	return accumulator.AddGradientPrefix(gradient)
+	return accumulator.AddSegments([]Segment{{Values: gradient}})
 }
 
-// AddGradientPrefix is AddGradient for a vector whose remaining coordinates are zero.
-func (accumulator *Accumulator) AddGradientPrefix(gradient []float32) error {
-	if len(gradient) > len(accumulator.gradientSum) {
-		return accumulator.checkGradientLength(len(gradient))
+// Segment is a range of a vector's coordinates, from Offset on.
+type Segment struct {
+	Offset int
+	Values []float32
+}
+
+// AddSegments is AddGradient for one patient's vector that is zero outside segments. They must be ascending and disjoint,
+// so that the norm by which they are clipped together is that of the whole vector.
+func (accumulator *Accumulator) AddSegments(segments []Segment) error {
+	var norm float64
+	end := 0
+	for _, segment := range segments {
+		if parameterCount := len(accumulator.gradientSum); segment.Offset < end || len(segment.Values) > parameterCount-segment.Offset {
+			return fmt.Errorf("a segment has offset %d and length %d, expected a range from %d to parameter_count %d",
+				segment.Offset, len(segment.Values), end, parameterCount)
+		}
+		end = segment.Offset + len(segment.Values)
+		// The square of a finite float32 neither overflows nor underflows in float64. Hypot is exact for the first segment.
+		norm = math.Hypot(norm, kernel.ComputeNorm(segment.Values))
 	}
 	if err := accumulator.checkPatientCount(1); err != nil {
 		return err
 	}
 	accumulator.patientCount++
-	// The square of a finite float32 neither overflows nor underflows in float64.
-	if norm := kernel.ComputeNorm(gradient); norm <= math.MaxFloat64 {
-		scale := fixedPointOne / max(norm, accumulator.clipNorm)
-		kernel.AddTruncated(accumulator.gradientSum[:len(gradient)], gradient, scale)
-	} else {
+	if !(norm <= math.MaxFloat64) {
 		accumulator.nonFiniteCount++
+		return nil
+	}
+	scale := fixedPointOne / max(norm, accumulator.clipNorm)
+	for _, segment := range segments {
+		kernel.AddTruncated(accumulator.gradientSum[segment.Offset:][:len(segment.Values)], segment.Values, scale)
 	}
 	return nil
 }

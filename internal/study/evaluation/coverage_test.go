@@ -134,7 +134,7 @@ func encodeRound(t *testing.T, spec *studyspec.Spec, largestHospitalSize int, pa
 	accumulator := testutil.Must(quantization.NewAccumulator(mechanism.ParameterCount, mechanism.ClipNorm))
 	for cohort := range slices.Chunk(patients, (len(patients)+clientCount-1)/clientCount) {
 		for _, patient := range cohort {
-			testutil.RequireNoError(t, accumulator.AddGradientPrefix(encoder.EncodePatient(patient)))
+			testutil.RequireNoError(t, accumulator.AddSegments(encoder.EncodePatient(patient)))
 		}
 		testutil.RequireNoError(t, round.codec.Encode(vector, accumulator, len(cohort)))
 		for coordinate, value := range vector {

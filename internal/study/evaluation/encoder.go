@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 )
 
 // Row is a model's result on one labeled record.
@@ -41,25 +42,24 @@ func NewEncoder(spec *pomonav1.StudySpec) *Encoder {
 	return &Encoder{spec: spec, layout: layout, basis: newHarmonicBasis(layout.binCount)}
 }
 
-// EncodePatient returns the start of the patient's vector. The remaining coordinates are zero.
-func (encoder *Encoder) EncodePatient(patient Patient) []float32 {
+// EncodePatient returns the parts of the patient's vector that are not zero. They share their values.
+func (encoder *Encoder) EncodePatient(patient Patient) []quantization.Segment {
 	if !HasOwnSum(encoder.spec) {
-		return encodeFirstFormat(encoder.spec, patient.Rows)
+		return []quantization.Segment{{Values: encodeFirstFormat(encoder.spec, patient.Rows)}}
 	}
 	layout := encoder.layout
-	vector := make([]float32, layout.getBlockOffset(layout.blockCount))
-	block := vector[layout.getBlockOffset(0):layout.getBlockOffset(1)]
+	block := make([]float32, layout.getBlockLength())
 	for coordinate, value := range encoder.encodeBlock(patient) {
 		block[coordinate] = float32(value)
 	}
-	firstBlockIndex := 1
+	segments, firstBlockIndex := []quantization.Segment{{Offset: layout.getBlockOffset(0), Values: block}}, 1
 	for _, attribute := range encoder.spec.Evaluation.GroupBy {
 		if index := slices.Index(attribute.Values, patient.Groups[attribute.Attribute]); index >= 0 {
-			copy(vector[layout.getBlockOffset(firstBlockIndex+index):], block)
+			segments = append(segments, quantization.Segment{Offset: layout.getBlockOffset(firstBlockIndex + index), Values: block})
 		}
 		firstBlockIndex += len(attribute.Values)
 	}
-	return vector
+	return segments
 }
 
 func (encoder *Encoder) encodeBlock(patient Patient) []float64 {

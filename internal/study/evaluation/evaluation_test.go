@@ -3,6 +3,7 @@ package evaluation
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,6 +25,14 @@ func listTestAttributes() []*pomonav1.GroupAttribute {
 	return []*pomonav1.GroupAttribute{{Attribute: "sex", Values: []string{"F", "M"}}, {Attribute: "age", Values: []string{"old"}}}
 }
 
+func encodeVector(encoder *Encoder, patient Patient) []float32 {
+	vector := make([]float32, CountCoordinates(encoder.spec.Evaluation))
+	for _, segment := range encoder.EncodePatient(patient) {
+		copy(vector[segment.Offset:], segment.Values)
+	}
+	return vector
+}
+
 // weightedPatient stands for count equal patients.
 type weightedPatient struct {
 	Patient
@@ -33,7 +42,7 @@ type weightedPatient struct {
 func evaluateWithoutNoise(spec *pomonav1.StudySpec, patients []weightedPatient) []*pomonav1.EvaluationGroup {
 	encoder, sum := NewEncoder(spec), quantization.Sum{Gradient: make([]float64, CountCoordinates(spec.Evaluation))}
 	for _, patient := range patients {
-		for coordinate, value := range encoder.EncodePatient(patient.Patient) {
+		for coordinate, value := range encodeVector(encoder, patient.Patient) {
 			sum.Gradient[coordinate] += patient.count * float64(value)
 		}
 	}
@@ -152,7 +161,7 @@ func TestAnyPatientStaysWithinClipNorm(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		patient := Patient{rapid.SliceOf(row).Draw(t, "rows"), new(float64(value.Draw(t, "norm"))), groups.Draw(t, "groups")}
 		norm := 0.0
-		for _, value := range NewEncoder(drawSpec(t)).EncodePatient(patient) {
+		for _, value := range encodeVector(NewEncoder(drawSpec(t)), patient) {
 			norm = math.Hypot(norm, float64(value))
 		}
 		if !(norm <= ClipNorm+1e-6) {
@@ -175,6 +184,12 @@ func TestAnySumGivesOrderedIntervals(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNegativeCountKeepsItsIntervalsWidth(t *testing.T) {
+	if count := estimateCount(noisedSum{-500, 100 * 100}); count.Value != 0 || count.Lower != 0 || math.Abs(count.Upper-203.7) > 1e-9 {
+		t.Errorf("the count is %v, expected 0 with an upper bound of 2.037 deviations", count)
+	}
 }
 
 func TestDefaultNoiseSpendsAThirdOfTheStudy(t *testing.T) {
@@ -225,10 +240,26 @@ func TestValidateSpec(t *testing.T) {
 // The agents of one round may be of different releases, so a change of these values needs a new format_version.
 func TestVectorLayoutIsDurable(t *testing.T) {
 	spec := newSpec(&pomonav1.EvaluationSpec{ScoreBinCount: 4, GroupBy: listTestAttributes()[:1]})
-	vector := NewEncoder(spec).EncodePatient(Patient{[]Row{{Loss: 2, Label: 1, Prediction: 0.4}}, new(5.0), map[string]string{"sex": "M"}})
+	vector := encodeVector(NewEncoder(spec), Patient{[]Row{{Loss: 2, Label: 1, Prediction: 0.4}}, new(5.0), map[string]string{"sex": "M"}})
 	const block = "0.141 0.122 0.000 0.141 0.000 -0.141 0.000 0.265 0.089 0.000 0.000 0.000 0.000 0.306 0.306 -0.177 0.177 "
 	expected := strings.Repeat("0.000 ", 32) + block + strings.Repeat("0.000 ", 17) + block
 	if actual := strings.Trim(fmt.Sprintf("%.3f", vector), "[]") + " "; actual != expected {
 		t.Errorf("the vector is %s, expected %s", actual, expected)
+	}
+}
+
+func BenchmarkAddPatient(b *testing.B) {
+	manyValues := []*pomonav1.GroupAttribute{{Attribute: "sex", Values: slices.Repeat([]string{"F"}, MaxGroupCount)}}
+	for name, settings := range map[string]*pomonav1.EvaluationSpec{
+		"default": {}, "largest": {ScoreBinCount: MaxScoreBinCount, GroupBy: manyValues},
+	} {
+		b.Run(name, func(b *testing.B) {
+			encoder := NewEncoder(newSpec(settings))
+			accumulator := testutil.Must(quantization.NewAccumulator(CountCoordinates(settings), ClipNorm))
+			patient := Patient{Rows: []Row{{Loss: 1, Label: 1, Prediction: 0.3}}, Groups: map[string]string{"sex": "F"}}
+			for b.Loop() {
+				testutil.RequireNoError(b, accumulator.AddSegments(encoder.EncodePatient(patient)))
+			}
+		})
 	}
 }

@@ -32,10 +32,12 @@ var (
 	nonnegativeRange = valueRange{0, math.Inf(1)}
 )
 
-// clampEstimate moves each value to the nearest possible one, which cannot lower the interval's coverage.
+// clampEstimate moves value to the nearest possible one, and the interval with it. That cannot lower the coverage, and an
+// impossible value then does not give an interval without width, which would look certain.
 func (bounds valueRange) clampEstimate(value, lower, upper float64) *pomonav1.Estimate {
 	clamp := func(value float64) float64 { return min(max(value, bounds.lower), bounds.upper) }
-	return &pomonav1.Estimate{Value: clamp(value), Lower: clamp(lower), Upper: clamp(upper)}
+	shift := clamp(value) - value
+	return &pomonav1.Estimate{Value: clamp(value), Lower: clamp(lower + min(shift, 0)), Upper: clamp(upper + max(shift, 0))}
 }
 
 func estimateCount(count noisedSum) *pomonav1.Estimate {

@@ -77,6 +77,6 @@ func (update *Update) AddEvaluatedPatient(index patient.Index, evaluated evaluat
 		// A blocked log must not delay the upload.
 		go update.attempt.getLogger().Warn(warning)
 	}
-	vector := encoder.EncodePatient(evaluated)
-	return update.addPatient(index, func(sum *quantization.Accumulator) error { return sum.AddGradientPrefix(vector) })
+	segments := encoder.EncodePatient(evaluated)
+	return update.addPatient(index, func(sum *quantization.Accumulator) error { return sum.AddSegments(segments) })
 }

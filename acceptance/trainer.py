@@ -28,7 +28,7 @@ tokens = Path(token_path).read_text().split()
 event_descriptor = os.open(event_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
 # Both flags are in shared memory: the model runs in a worker process, which has only a copy of every other variable.
 has_trained = multiprocessing.RawValue("b")
-# True while train_model checks and times the model, before it joins. Its first log message ends that.
+# True while the package checks the model, before it joins. Its first log message ends that.
 is_checking = multiprocessing.RawValue("b")
 
 
@@ -66,23 +66,24 @@ def train_with_loop():
 def train_with_torch():
     import torch
 
-    from pomona._vectorized import BatchRunner
-    from pomona.torch import _Trainer, train_model
+    from pomona import _worker
+    from pomona._session import Session
+    from pomona.torch import train_model, train_study
 
-    vectorize, run_batch, train_round = interface == "vectorized", BatchRunner.run_batch, _Trainer.train_round
+    run_batch, run_round = _worker.run_batch, Session._run_round
 
     def record_rows(weights, row_values):
         for index in np.unique(row_values.tolist()):
             record_patient(np.array(weights.tolist()), int(index))
 
-    def run_recorded_batch(runner, batch_format, weights, rows, *arguments):
+    def run_recorded_batch(program, is_training, weights, columns, streams):
         """A batch runs a trace of forward, which therefore cannot record. A patient in two batches counts twice."""
-        record_rows(weights["weights"], rows.columns[0])
-        return run_batch(runner, batch_format, weights, rows, *arguments)
+        record_rows(weights["weights"], columns[0])
+        return run_batch(program, is_training, weights, columns, streams)
 
-    def train_recorded_round(trainer, current, dataset):
+    def run_recorded_round(session, engine, current):
         record_empty_attempt(current)
-        train_round(trainer, current, dataset)
+        run_round(session, engine, current)
 
     class Model(torch.nn.Module):
         def __init__(self):
@@ -90,21 +91,28 @@ def train_with_torch():
             self.weights = torch.nn.Parameter(torch.ones(PARAMETER_COUNT))
 
         def forward(self, inputs):
-            if not vectorize:
-                record_rows(self.weights, inputs)
             return 5 * self.weights[coordinate].expand(len(inputs))
 
-    indexes = torch.arange(len(tokens)).repeat(2)
-    dataset = torch.utils.data.TensorDataset(indexes, indexes)
+    def compute_loss(model, rows):
+        record_rows(model.weights, rows)
+        return model(rows).mean()
+
     with (
-        patch.object(BatchRunner, "run_batch", run_recorded_batch),
-        patch.object(_Trainer, "train_round", train_recorded_round),
+        patch.object(_worker, "run_batch", run_recorded_batch),
+        patch.object(Session, "_run_round", run_recorded_round),
     ):
-        train_model(study_name, Model(), dataset, tokens * 2, lambda outputs, _: outputs.mean(), vectorize=vectorize)
+        if interface == "vectorized":
+            indexes = torch.arange(len(tokens)).repeat(2)
+            dataset = torch.utils.data.TensorDataset(indexes, indexes)
+            train_model(study_name, Model(), dataset, tokens * 2, lambda outputs, _: outputs.mean())
+        else:
+            patients = {token: torch.tensor([index] * 2) for index, token in enumerate(tokens)}
+            examples = [torch.zeros(2, dtype=torch.int64)]
+            train_study(study_name, Model(), patients, compute_loss, examples=examples, vectorize=False)
 
 
 class SeparatorHandler(logging.Handler):
-    """The package logs each submitted or missed attempt, which is train_model's only sign of an attempt's end."""
+    """The package logs each submitted or missed attempt, which is its only sign of an attempt's end."""
 
     def emit(self, record):
         is_checking.value = False

@@ -41,6 +41,7 @@ def write_study_file(path: Path, weights: dict[str, torch.Tensor], settings: Map
     """Write a study, named after `path`, and its initial weights. A table's keys are dotted."""
     save_file(weights, path.with_suffix(".safetensors"))
     defaults = {"name": path.stem, "initial_weights": f"{path.stem}.safetensors", "client_count": HOSPITAL_COUNT}
+    defaults["clip_norm"] = 1
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in {**defaults, **settings}.items()))
     return path
 

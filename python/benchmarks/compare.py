@@ -44,21 +44,28 @@ def create_baselines(
     return {f"{name}, batch {size}": partial(item, size) for name, item in functions.items() for size in batch_sizes}
 
 
-def get_cpu_seconds() -> float:
-    """Return the CPU time of this process and of the package's worker processes."""
-    workers = [child for child in multiprocessing.active_children() if child.daemon]
-    statuses = [Path(f"/proc/{worker.pid}/stat").read_text().rpartition(")")[2].split() for worker in workers]
-    return time.process_time() + sum(int(item[11]) + int(item[12]) for item in statuses) / os.sysconf("SC_CLK_TCK")
+def get_cpu_seconds(process_id: int | None = None) -> float:
+    """Return the CPU time of a process's main thread, and of the forks of it that are the package's processes."""
+    directory = Path(f"/proc/{process_id or os.getpid()}")
+    seconds = int((directory / "schedstat").read_text().split()[0]) / 1e9 if process_id else time.process_time()
+    for child_id in map(int, (directory / "task" / directory.name / "children").read_text().split()):
+        if Path(f"/proc/{child_id}/cmdline").read_bytes() == (directory / "cmdline").read_bytes():
+            seconds += get_cpu_seconds(child_id)
+    return seconds
 
 
 def join_without_gradients(socket_path: str, tokens: list[str]) -> None:
-    with pomona.open_study("comparison", tokens, socket_path=socket_path) as study:
+    with pomona.open_study("comparison", tokens, training_seconds=1, socket_path=socket_path) as study:
         for _ in study:
             pass
 
 
 def time_rounds(
-    model: torch.nn.Module, dataset: TensorDataset, tokens: list[str], baselines: Baselines, round_count: int
+    model: torch.nn.Module,
+    dataset: TensorDataset,
+    tokens: list[str],
+    baselines: Baselines,
+    arguments: argparse.Namespace,
 ) -> dict[str, list[float]]:
     """Return each implementation's process CPU time in each round, and the package's elapsed time."""
     seconds: dict[str, list[float]] = {name: [] for name in ("package", "package, elapsed", *baselines)}
@@ -81,7 +88,12 @@ def time_rounds(
 
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor, start_cluster() as cluster:
         cluster.run_command("admin", "policy", "create", "standard", "--epsilon", 8, "--delta", 1e-5)
-        settings = {"round_count": round_count, "noise_multiplier": 100, "clip_norm": 1, "allow_noisy_rounds": True}
+        settings = {
+            "round_count": arguments.round_count + 1,
+            "noise_multiplier": 100,
+            "clip_norm": 1,
+            "allow_noisy_rounds": True,
+        }
         settings |= {"join_timeout": "10m", "upload_timeout": "1h", "max_cohort_size": len(tokens)}
         cluster.create_study(
             "comparison", get_trainable_parameters(model), {**settings, "optimizer.learning_rate": 1e-6}
@@ -93,7 +105,8 @@ def time_rounds(
             executor.submit(join_without_gradients, str(cluster.get_socket_path(hospital)), other_tokens)
         with patch.object(pomona.Study, "__iter__", iterate_timed_rounds):
             loss_function, initial_cpu_time = torch.nn.BCEWithLogitsLoss(), get_cpu_seconds()
-            train_model("comparison", model, dataset, tokens, loss_function, socket_path=cluster.get_socket_path(0))
+            options = {"training_seconds": arguments.training_seconds, "socket_path": cluster.get_socket_path(0)}
+            train_model("comparison", model, dataset, tokens, loss_function, **options)
     return seconds
 
 
@@ -105,6 +118,7 @@ def main() -> None:
     parser.add_argument("--patient-count", type=int, default=1500)
     parser.add_argument("--mean-row-count", type=float, default=1, help="of a geometric distribution")
     parser.add_argument("--round-count", type=int, default=3, help="after one warm-up round")
+    parser.add_argument("--training-seconds", type=float, default=10, help="must cover a round and the baselines")
     parser.add_argument("--thread-count", type=int, default=1)
     arguments = parser.parse_args()
     if arguments.baseline == "opacus" and arguments.mean_row_count != 1:
@@ -119,7 +133,7 @@ def main() -> None:
     tokens = np.repeat(generate_tokens(len(row_counts)), row_counts).tolist()
     baselines = create_baselines(arguments.baseline, model, dataset, row_counts, arguments.baseline_batch_sizes)
     print(f"{arguments}, {sum(parameter.numel() for parameter in model.parameters())} parameters")
-    for name, values in time_rounds(model, dataset, tokens, baselines, arguments.round_count + 1).items():
+    for name, values in time_rounds(model, dataset, tokens, baselines, arguments).items():
         print(f"{name}: {', '.join(f'{value:.3f}' for value in values[1:])} s")
 
 

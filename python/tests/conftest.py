@@ -1,4 +1,3 @@
-import multiprocessing
 import os
 import subprocess
 from collections.abc import Iterator
@@ -8,6 +7,7 @@ import pytest
 import torch
 
 from dev_cluster import DevCluster, start_cluster
+from local_round import open_engines
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -19,9 +19,8 @@ torch.set_num_threads(1)
 @pytest.fixture(autouse=True)
 def stop_worker_processes() -> Iterator[None]:
     yield
-    for process in multiprocessing.active_children():
-        process.kill()
-        process.join()
+    while open_engines:
+        open_engines.pop().close()
 
 
 @pytest.fixture(scope="session")

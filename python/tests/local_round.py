@@ -1,84 +1,81 @@
-"""Runs train_model's rounds without an agent, and the plain loop that they must match."""
+"""Runs the package's rounds without an agent, and the plain loop that they must match."""
 
-import multiprocessing
-from dataclasses import fields
-from types import SimpleNamespace
+import math
+import time
+from collections import Counter
 
 import numpy as np
 import torch
 from torch.utils.data import default_collate
 
+from pomona._adapter import Options, Rows, create_trainer
 from pomona._clipping import CLIP_FRACTION
-from pomona._engine import Options
-from pomona._study import _Cohort
+from pomona._engine import DEFAULT_MAX_BATCH_BYTES, Engine, Participants, Trainer, create_cohort
+from pomona._study import EVALUATED_ROW, Grouping
 from pomona._weights import split_tensors
-from pomona.torch import _Trainer, train_model
+
+# conftest.py closes these after each test.
+open_engines = []
 
 
-class Clock:
-    """A simulated time, in memory that the trainer does not restore after each patient."""
+class LocalEngine:
+    """A patient's ID is their ledger index."""
 
-    def __init__(self):
-        self._value = multiprocessing.RawValue("d")
-
-    @property
-    def seconds(self):
-        return self._value.value
-
-    @seconds.setter
-    def seconds(self, seconds):
-        self._value.value = seconds
-
-    def monotonic(self):
-        return self.seconds
-
-
-class LocalTrainer:
-    """`ledger_indexes` has the patient of each row of `dataset`."""
-
-    def __init__(self, model, dataset, ledger_indexes, loss_function, clip_norm=1.0, task=None, **options):
-        self.weights = {name: value.detach().clone() for name, value in split_tensors(model)[0].items()}
-        self.dataset, self.cohort = dataset, _Cohort(np.asarray(ledger_indexes, np.uint32))
-        study = SimpleNamespace(
-            name="local",
-            clip_norm=clip_norm,
-            evaluation_task=task,
-            shapes={name: value.shape for name, value in self.weights.items()},
-            _training_cohort=self.cohort,
-            _evaluation_cohort=self.cohort,
-        )
-        defaults = train_model.__kwdefaults__
-        values = [options.pop(item.name, defaults.get(item.name, item.default)) for item in fields(Options)]
-        assert not options
-        self.trainer = _Trainer(study, model, loss_function, *values)
-        self.is_evaluation = task is not None
-        self.engine = self.trainer.get_engine(dataset, self.is_evaluation)
-
-    def prepare_rounds(self):
-        return self.engine.prepare_rounds(self.cohort.count_rows())
+    def __init__(self, trainer, ledger_indexes, clip_norm):
+        self.weights = {name: value.detach().clone() for name, value in split_tensors(trainer.model)[0].items()}
+        self.ledger_indexes, self.is_evaluation = np.asarray(ledger_indexes, np.uint32), True in trainer.cohorts
+        open_engines.append(engine := Engine(trainer, clip_norm))
+        self.engine, self.summary = engine, engine.summaries[self.is_evaluation]
+        self.is_batched, self.sequential_reason = self.summary.plan_indexes >= 0, self.summary.sequential_reason
 
     def get_strategy(self):
-        formats = self.engine.plan.formats
-        return "sequential" if not formats else "rows" if formats[max(formats)].rows_per_slot == 1 else "patients"
+        return "batched" if self.is_batched.any() else "sequential"
 
-    def run_round(self, sample=None, is_same_key=True, waits_for_log=True):
-        """Return the clipped sum, or the evaluated rows, of the patients in `sample`. The default is all."""
-        results = []
-        current = SimpleNamespace(
-            weights={name: value.numpy() for name, value in self.weights.items()},
-            patients=self.cohort.find_patients(self.cohort.ledger_indexes if sample is None else np.array(sample)),
-            is_expired=False,
-            is_evaluation=self.is_evaluation,
-            _add_clipped_sum=lambda vector, _: results.append(vector),
-            _add_encoded_evaluations=results.append,
-            _add_unlabeled_patients=lambda patients: setattr(self, "unlabeled_count", len(patients)),
-        )
-        if is_same_key:
-            self.trainer._key_generator = np.random.default_rng(0)
-        (self.trainer.evaluate_round if self.is_evaluation else self.trainer.train_round)(current, self.dataset)
-        if waits_for_log:
-            self.trainer.wait_for_warnings()
-        return results[0]
+    def run_round(self, patient_ids=None, key=b"", sampled_ids=None, timeout_seconds=math.inf):
+        """Return the clipped sum, or the evaluated rows, of `patient_ids`. The default is all patients.
+
+        It sets `zeroed_counts`, `gradient_norms` by ID for each finished patient, and each report's `report_seconds`.
+        """
+        ids = self.ledger_indexes if patient_ids is None else np.array(patient_ids, np.uint32)
+        is_sampled = np.isin(ids, ids if sampled_ids is None else sampled_ids)
+        participants = Participants(np.searchsorted(self.ledger_indexes, ids), ids, is_sampled)
+        weights, start_time = {name: value.numpy() for name, value in self.weights.items()}, time.monotonic()
+        total, rows = np.zeros(sum(value.size for value in weights.values())), []
+        self.zeroed_counts, self.gradient_norms, self.report_seconds = Counter(), {}, []
+        for report in self.engine.run_round(
+            weights, participants, key, self.is_evaluation, start_time + timeout_seconds
+        ):
+            self.report_seconds.append(time.monotonic() - start_time)
+            finished_ids, outcome = ids[report.round_indexes].tolist(), report.outcome
+            assert self.gradient_norms.keys().isdisjoint(finished_ids), "a patient is reported twice"
+            self.gradient_norms |= zip(finished_ids, outcome.gradient_norms, strict=True)
+            self.zeroed_counts.update(filter(None, outcome.causes))
+            total += report.clipped_sum
+            owners = np.repeat(finished_ids, outcome.row_counts)
+            rows += [(owner, *row) for owner, row in zip(owners, outcome.rows.tolist(), strict=True)]
+        assert len(self.gradient_norms) == len(ids) or timeout_seconds < math.inf
+        if self.is_evaluation:
+            return np.array(sorted(rows, key=lambda row: row[0]), [("patient", "<u4"), *EVALUATED_ROW.descr])
+        return total
+
+
+class LocalStudy(LocalEngine):
+    """`train_study`, for a list of patients."""
+
+    def __init__(self, model, patients, compute_loss, examples, clip_norm=1.0, task=None, metrics=None, vectorize=True):
+        cohorts = dict.fromkeys([False, True] if task else [False], create_cohort(patients, examples))
+        trainer = Trainer(model, compute_loss, task, metrics, cohorts, [patients], vectorize, DEFAULT_MAX_BATCH_BYTES)
+        super().__init__(trainer, range(len(patients)), clip_norm)
+
+
+class LocalTrainer(LocalEngine):
+    """`train_model`. `ledger_indexes` has the patient of each row of `dataset`."""
+
+    def __init__(self, model, dataset, ledger_indexes, loss_function, clip_norm=1.0, task=None, **options):
+        rows = Rows("dataset", dataset, Grouping(np.asarray(ledger_indexes, np.uint32)))
+        trainer = create_trainer(model, loss_function, task, [rows], Options(**options))
+        super().__init__(trainer, rows.grouping.ledger_indexes, clip_norm)
+        self.batched_row_counts = set(np.diff(rows.grouping.offsets)[self.is_batched].tolist())
 
 
 def compute_losses(model, dataset, ledger_indexes, loss_function):
@@ -102,3 +99,12 @@ def sum_clipped_gradients(model, losses, clip_norm=1.0):
 
 def compute_relative_error(actual, expected):
     return np.linalg.norm(actual - expected) / np.linalg.norm(expected)
+
+
+def check_study(model, patients, compute_loss, examples, clip_norm=1.0, **options):
+    """Check the sum of `train_study` against the plain loop, and return the LocalStudy."""
+    study = LocalStudy(model, patients, compute_loss, examples, clip_norm, **options)
+    actual = study.run_round()
+    expected = sum_clipped_gradients(model, (compute_loss(model, patient) for patient in patients), clip_norm)
+    assert compute_relative_error(actual, expected) < 1e-5
+    return study

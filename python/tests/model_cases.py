@@ -20,7 +20,7 @@ class Case(NamedTuple):
     build_body: Callable[[], nn.Module]
     # The shape of a row of normal values, or a function that returns one row.
     row: tuple[int, ...] | Callable[[], torch.Tensor] = (WIDTH,)
-    expected_strategy: str = "rows"
+    expected_strategy: str = "batched"
 
     def generate_row(self):
         return self.row() if callable(self.row) else torch.randn(self.row)
@@ -41,7 +41,7 @@ class Composite(nn.Module):
         return self.function(*self.layers, inputs)
 
 
-def combine_linear_layers(function, expected_strategy="rows"):
+def combine_linear_layers(function, expected_strategy="batched"):
     def build_body():
         return Composite(function, nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, WIDTH, bias=False))
 
@@ -165,10 +165,10 @@ DETERMINISTIC_CASES = {
     "constant input": combine_linear_layers(lambda first, second, rows: second(rows) + first(torch.ones(WIDTH))),
     "unused output": combine_linear_layers(lambda first, second, rows: (first(rows), second(rows))[1]),
     "no_grad": combine_linear_layers(call_without_gradient),
-    "mean of rows": combine_linear_layers(lambda first, second, rows: second(first(rows).mean(0)) + rows, "patients"),
-    "cumulative rows": combine_linear_layers(lambda first, _, rows: first(rows).cumsum(0), "patients"),
-    "row count": combine_linear_layers(lambda first, _, rows: first(rows) / len(rows), "patients"),
-    "clamped maximum": combine_linear_layers(lambda first, _, rows: first(rows / rows.max().clamp(min=2)), "patients"),
+    "mean of rows": combine_linear_layers(lambda first, second, rows: second(first(rows).mean(0)) + rows),
+    "cumulative rows": combine_linear_layers(lambda first, _, rows: first(rows).cumsum(0)),
+    "row count": combine_linear_layers(lambda first, _, rows: first(rows) / len(rows)),
+    "clamped maximum": combine_linear_layers(lambda first, _, rows: first(rows / rows.max().clamp(min=2))),
     "branch": combine_linear_layers(lambda *layers: layers[int(layers[2].sum() > 0)](layers[2]), "sequential"),
     "second derivative": combine_linear_layers(add_input_derivative, "sequential"),
     "inner vmap": combine_linear_layers(lambda first, second, rows: second(torch.vmap(first)(rows)), "sequential"),
@@ -232,7 +232,7 @@ DETERMINISTIC_CASES = {
     "projected lstm": Case(partial(build_recurrent, nn.LSTM, proj_size=3, bias=False), (5, 6)),
     "gru": Case(partial(build_recurrent, nn.GRU, num_layers=2), (5, 6)),
     "rnn": Case(partial(build_recurrent, nn.RNN, nonlinearity="relu"), (5, 6)),
-    "lstm over rows": Case(partial(build_recurrent, nn.LSTM), (6,), "patients"),
+    "lstm over rows": Case(partial(build_recurrent, nn.LSTM), (6,)),
     "packed lstm": Case(
         lambda: Composite(run_packed, nn.Embedding(50, 6), nn.LSTM(6, 8)), generate_codes, "sequential"
     ),
@@ -251,7 +251,7 @@ DETERMINISTIC_CASES = {
         ),
         (5, 8),
     ),
-    "attention over rows": Case(partial(nn.TransformerEncoderLayer, 8, 2, 16, 0), (1, 8), "patients"),
+    "attention over rows": Case(partial(nn.TransformerEncoderLayer, 8, 2, 16, 0), (1, 8)),
     "attention weights": Case(
         lambda: Composite(lambda layer, rows: layer(*[rows] * 3)[0], nn.MultiheadAttention(8, 2, batch_first=True)),
         (5, 8),

@@ -58,9 +58,8 @@ def check_round(
     if allows_math_kernel:
         with sdpa_kernel(SDPBackend.MATH):
             precise_gradients = compute_patient_gradients(build_pair, trainer.weights, dataset, owners, 1)
-        for position, row_count in enumerate(trainer.cohort.count_rows()):
-            if row_count in trainer.engine.plan.formats:
-                gradients[position] = precise_gradients[position]
+        for position in np.flatnonzero(trainer.is_batched):
+            gradients[position] = precise_gradients[position]
     finite_gradients = [gradient for gradient in gradients if gradient is not None]
     assert len(finite_gradients) >= len(gradients) / 4
     full_sum, patients = trainer.run_round(), np.unique(owners)
@@ -72,4 +71,5 @@ def check_round(
     assert np.linalg.norm(full_sum - sum(parts)) < 1e-11
     for patient in patients[[0, 3, -1]]:
         assert np.linalg.norm(full_sum - trainer.run_round(patients[patients != patient])) <= 1
+    trainer.engine.close()
     return trainer

@@ -99,7 +99,7 @@ WEIGHT_SAMPLES = {
 }
 LOSS_SAMPLES = {
     "cross_entropy": lambda f, x, k: (
-        f(x, k, torch.arange(1.0, 5), ignore_index=2)
+        f(x, k, torch.arange(1.0, 5), ignore_index=2, reduction="sum")
         + f(x[..., 0], k[:, 0], ignore_index=1, label_smoothing=0.1)
         + f(x, x.detach().flip(1).softmax(1))
     ),
@@ -128,7 +128,10 @@ class FunctionModel(nn.Module):
         self.weight, self.scale = nn.Parameter(torch.arange(72.0).cos()), nn.Parameter(torch.ones(()))
 
     def forward(self, values, codes):
-        return self.function(values + self.offset, codes, self.weight).float().nan_to_num(0, 0, 0) * self.scale
+        return (
+            self.function(values + self.offset, codes, self.weight).float().nan_to_num(0, 0, 0) * self.scale
+            + self.scale
+        )
 
 
 def compute_weighted_loss(outputs, _):
@@ -136,9 +139,8 @@ def compute_weighted_loss(outputs, _):
 
 
 @pytest.fixture(autouse=True)
-def limit_row_counts(monkeypatch):
-    monkeypatch.setattr(_planning, "MAX_BATCHED_ROW_COUNT", 3)
-    monkeypatch.setattr(_planning, "_MAX_ROWS_PER_SLOT", 3)
+def limit_batch_sizes(monkeypatch):
+    monkeypatch.setattr(_planning, "_BATCH_SIZES", (32, 64))
 
 
 def call_with_padding(function, values, *_):
@@ -151,7 +153,7 @@ def check_function(function, loss_function=compute_weighted_loss, reference=None
     codes = torch.randint(4, (len(OWNERS), 6))
     codes[::17, 0], codes[5::23, 1] = -1, 4
     dataset = [((values, row), row) for values, row in zip(generate_values(OWNERS, 4, 6), codes, strict=True)]
-    options = {"example_item": dataset[0], "max_batch_row_count": 96}
+    options = {"example_item": dataset[0]}
     options["build_reference"] = lambda: (FunctionModel(reference or function), loss_function)
     return check_round(lambda: (FunctionModel(function), loss_function), dataset, OWNERS, **options)
 
@@ -168,8 +170,7 @@ def test_batched_operation_matches_plain_call(function):
         sample = find_sample(SAMPLES, name)
         reference = partial(call_with_padding, function) if name in SIMD_DEPENDENT_NAMES.split() else None
         trainer = check_function(lambda x, k, w: sample(function, x, k), reference=reference)
-    assert trainer.get_strategy() == "rows", trainer.engine.sequential_reason
-    assert set(trainer.engine.plan.formats) == {1, 2, 3}
+    assert trainer.batched_row_counts == {1, 2, 3}, trainer.sequential_reason
 
 
 def compute_attention(values, **options):
@@ -236,7 +237,7 @@ ARGUMENT_VARIANTS = {
 @pytest.mark.parametrize("name", ARGUMENT_VARIANTS)
 def test_further_arguments_match_plain_call(name):
     trainer = check_function(ARGUMENT_VARIANTS[name])
-    assert set(trainer.engine.plan.formats) == {1, 2, 3}, trainer.engine.sequential_reason
+    assert trainer.batched_row_counts == {1, 2, 3}, trainer.sequential_reason
 
 
 ROW_COMBINATIONS = {
@@ -266,9 +267,9 @@ ROW_COMBINATIONS = {
 
 
 @pytest.mark.parametrize("name", ROW_COMBINATIONS)
-def test_rows_that_a_model_combines_share_a_slot(name):
+def test_model_that_combines_rows_matches_plain_call(name):
     trainer = check_function(ROW_COMBINATIONS[name])
-    assert trainer.engine.plan.formats[3].rows_per_slot == 3
+    assert 3 in trainer.batched_row_counts, trainer.sequential_reason
 
 
 def write_through_view(values, codes, weight):

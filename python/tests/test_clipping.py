@@ -9,7 +9,6 @@ from pomona._clipping import (
     ClippedSum,
     DeferredGradient,
     FactoredGradient,
-    Segment,
     SparseGradient,
     get_max_factored_row_count,
 )
@@ -39,7 +38,7 @@ def sum_products(kind, left, right, clip_norm):
             "deferred": DeferredGradient(*factors),
             "sparse": SparseGradient(products, torch.arange(WIDTH).expand(len(products), -1)),
         }[kind]
-        total.add_batch([gradient], [Segment(0, len(products), 1)], torch.ones(len(products), dtype=torch.bool))
+        total.add_batch([gradient], *torch.ones(2, len(products), dtype=torch.bool))
     return total.vector.numpy()
 
 
@@ -116,8 +115,8 @@ def test_reduced_precision_modes_do_not_affect_sum():
 @pytest.mark.parametrize("width", [8, 1000, 60_000])
 def test_floor_does_not_affect_the_most_independent_rows_that_a_patient_may_have(width):
     torch.manual_seed(0)
-    slot_count = get_max_factored_row_count(8 + width)
-    gradient = FactoredGradient(torch.randn(slot_count, 1, 8), torch.randn(slot_count, 1, width))
+    row_count = get_max_factored_row_count(8 + width)
+    gradient = FactoredGradient(torch.randn(1, row_count, 8), torch.randn(1, row_count, width))
     total = ClippedSum([torch.Size([8, width])], 1)
-    total.add_batch([gradient], [Segment(0, 1, slot_count)], torch.tensor([True]))
+    total.add_batch([gradient], torch.tensor([True]), torch.tensor([True]))
     assert total.vector.norm() == pytest.approx(CLIP_FRACTION, rel=1e-9)

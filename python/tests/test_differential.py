@@ -158,7 +158,7 @@ def check_composition(seed, has_default_kernel=False):
         blocks.insert(generator.randint(0, len(blocks)), generator.choice(OTHER_BLOCKS))
     owners = np.random.default_rng(seed).permutation(np.repeat(np.arange(len(ROW_COUNTS)), ROW_COUNTS))
     dataset = generate_dataset(owners)
-    options = {"example_item": dataset[1], "max_batch_row_count": generator.choice([64, 256])}
+    options = {"example_item": dataset[1]}
     trainer = check_round(
         lambda: (ComposedModel(encoders, blocks), loss_function),
         dataset,
@@ -167,7 +167,7 @@ def check_composition(seed, has_default_kernel=False):
         **options,
     )
     if seed % 4 == 0:
-        check_evaluation(ComposedModel(encoders, blocks), loss_function, dataset, owners, **options)
+        check_evaluation(ComposedModel(encoders, blocks), nn.CrossEntropyLoss(), dataset, owners, **options)
     return trainer.get_strategy()
 
 
@@ -180,7 +180,7 @@ def test_random_compositions_match_plain_loop(first_seed):
         print(f"seed {seed}")
         with sdpa_kernel(SDPBackend.MATH):
             strategies.add(check_composition(seed))
-    assert strategies == {"rows", "patients", "sequential"}
+    assert strategies == {"batched", "sequential"}
 
 
 def check_default_kernel_composition(seed):

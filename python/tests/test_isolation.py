@@ -1,8 +1,8 @@
 """The loop calls the caller's model, hooks and loss function, and no patient's state reaches the next one."""
 
 import importlib.util
-import random
 import sys
+import threading
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -16,11 +16,11 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.data import TensorDataset
 
-from local_round import LocalTrainer, compute_relative_error, sum_clipped_gradients
+from local_round import LocalStudy, LocalTrainer, compute_relative_error, sum_clipped_gradients
 from model_cases import Composite
 from plain_loop import check_round
 from pomona._references import is_program_module
-from pomona._rows import RowSource
+from pomona._state import StateSnapshot
 from pomona.torch import get_trainable_parameters
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -164,7 +164,7 @@ def test_array_that_some_patients_resize_is_restored(dataset, initial_length):
 
 
 @pytest.mark.parametrize("is_read_through_base", [False, True])
-def test_view_that_a_call_gives_a_gradient_function_is_restored(dataset, is_read_through_base, caplog):
+def test_view_that_a_call_gives_a_gradient_function_is_restored(dataset, is_read_through_base):
     def build_pair():
         total = (base := torch.zeros(2))[:1]
 
@@ -175,8 +175,7 @@ def test_view_that_a_call_gives_a_gradient_function_is_restored(dataset, is_read
 
         return nn.Linear(4, 1), compute_loss
 
-    check_round(build_pair, dataset, OWNERS)
-    assert not caplog.text
+    assert not check_round(build_pair, dataset, OWNERS).zeroed_counts
 
 
 def create_irreversible_loss(min_target):
@@ -191,7 +190,7 @@ def create_irreversible_loss(min_target):
     return compute_loss
 
 
-def test_dtype_that_some_patients_change_is_restored(dataset, caplog):
+def test_dtype_that_some_patients_change_is_restored(dataset):
     def build_pair():
         total = np.zeros(2)[:1]
 
@@ -202,8 +201,7 @@ def test_dtype_that_some_patients_change_is_restored(dataset, caplog):
 
         return nn.Linear(4, 1), compute_loss
 
-    check_round(build_pair, dataset, OWNERS)
-    assert not caplog.text
+    assert not check_round(build_pair, dataset, OWNERS).zeroed_counts
 
 
 def test_array_that_views_a_parameter_has_the_rounds_weights(dataset):
@@ -220,62 +218,59 @@ def test_state_that_cannot_be_restored_stops_training(dataset):
         LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_irreversible_loss(-1))
 
 
-@pytest.mark.parametrize(
-    "can_fork",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(reason="later patients would see the state", raises=ValueError, strict=True)
-        ),
-    ],
-)
-def test_patient_whose_state_cannot_be_restored_does_not_end_training(dataset, can_fork, caplog):
+def test_patient_whose_state_cannot_be_restored_does_not_end_training(dataset):
     trainer = LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, create_irreversible_loss(3))
     failing_patients = np.unique(np.asarray(OWNERS)[dataset.tensors[1].flatten().numpy() > 3])
     expected = trainer.run_round(np.setdiff1d(OWNERS, failing_patients))
-    trainer.engine._can_fork = can_fork
-    trainer.prepare_rounds()
     for _ in range(2):
         assert trainer.run_round() == pytest.approx(expected, abs=1e-12)
+        assert trainer.zeroed_counts == {"RestorationError": len(failing_patients)}
     assert expected.any()
-    assert f"{{'RestorationError': {len(failing_patients)}}}" in caplog.text
+    assert len(failing_patients) > 8
 
 
-@pytest.mark.xfail(reason="the timing includes no replacement of a worker", raises=AssertionError, strict=True)
-def test_replacing_many_workers_does_not_make_the_round_late(monkeypatch):
-    rows = TensorDataset(torch.ones(16, 4), torch.full((16, 1), 4.0))
-    trainer = LocalTrainer(nn.Linear(4, 1), rows, range(16), create_irreversible_loss(3), window_seconds=1)
-    trainer.prepare_rounds()
-    start_process, simulated_seconds = trainer.engine.pool._start_process, []
-    monkeypatch.setattr(
-        trainer.engine.pool, "_start_process", lambda: simulated_seconds.append(0.08) or start_process()
-    )
-    trainer.run_round()
-    assert sum(simulated_seconds) < 1
+def test_model_on_another_device_is_refused(dataset):
+    with pytest.raises(ValueError, match=r"'weight' is on device meta, expected the CPU"):
+        LocalTrainer(nn.Linear(4, 1, device="meta"), dataset, OWNERS, nn.MSELoss())
+
+
+def test_other_platform_is_refused(dataset, monkeypatch):
+    monkeypatch.setattr(sys, "platform", "darwin")
+    with pytest.raises(ValueError, match="training needs Linux"):
+        LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, nn.MSELoss())
+
+
+@pytest.mark.parametrize("wrap_tensor", [lambda tensor: {"x": tensor}, lambda tensor: SimpleNamespace(x=tensor)])
+def test_call_that_modifies_its_patient_changes_no_record(wrap_tensor):
+    def compute_loss(model, patient):
+        inputs = patient["x"] if isinstance(patient, dict) else patient.x
+        assert inputs.untyped_storage().nbytes() == 16, "the whole table was copied"
+        return model(inputs.mul_(2))
+
+    table = torch.ones(3, 4)
+    patients = [wrap_tensor(table[row]) for row in (0, 0, 1)]
+    study = LocalStudy(nn.Linear(4, 1, bias=False), patients, compute_loss, [wrap_tensor(torch.ones(4))], 100)
+    assert study.run_round().tolist() == study.run_round().tolist() == [6] * 4
 
 
 def build_parametrized_model():
     return nn.Sequential(nn.utils.parametrizations.weight_norm(nn.Linear(4, 8)), nn.Tanh(), nn.Linear(8, 1))
 
 
-@pytest.mark.parametrize("has_processes", [False, True])
-@pytest.mark.parametrize("has_hook", [False, True], ids=["copy", "original"])
+@pytest.mark.parametrize("has_hook", [False, True])
 @pytest.mark.parametrize("create_context", [partial(torch.autocast, "cpu"), nn.utils.parametrize.cached])
-def test_cache_of_an_enclosing_block_keeps_no_weights(dataset, create_context, has_hook, has_processes):
+def test_cache_of_an_enclosing_block_keeps_no_weights(dataset, create_context, has_hook):
     model, inputs = build_parametrized_model(), dataset.tensors[0]
     if has_hook:
         model[2].weight.register_hook(lambda gradient: gradient)
     with create_context():
         expected_outputs = model(inputs)
         trainer = LocalTrainer(model, dataset, OWNERS, nn.MSELoss())
-        if has_processes:
-            trainer.prepare_rounds()
         sums = []
         for _ in range(2):
             for weight in trainer.weights.values():
                 weight += torch.randn_like(weight)
             sums.append((trainer.run_round(), {name: value.clone() for name, value in trainer.weights.items()}))
-        trainer.trainer.close()
         assert torch.equal(model(inputs), expected_outputs)
 
     def compute_loss(patient):
@@ -296,12 +291,14 @@ class Experiment:
         return functional.mse_loss(outputs, targets)
 
 
-def test_list_of_items_is_neither_copied_nor_restored(dataset):
-    items = list(dataset)
-    trainer = LocalTrainer(nn.Linear(4, 1), items, OWNERS, Experiment(items).compute_loss, example_item=items[0])
-    replica = trainer.engine._sequential.replica
-    assert replica.loss_function.__self__.items is items
-    assert len(replica.tensors) == 2
+def test_list_of_items_is_not_saved_as_state(dataset, monkeypatch):
+    def check_snapshot(snapshot, graph, *arguments):
+        assert len(graph.select_instances(torch.Tensor)) == 2
+        create_snapshot(snapshot, graph, *arguments)
+
+    items, create_snapshot = list(dataset), StateSnapshot.__init__
+    monkeypatch.setattr(StateSnapshot, "__init__", check_snapshot)
+    assert LocalTrainer(nn.Linear(4, 1), items, OWNERS, Experiment(items).compute_loss).run_round().any()
 
 
 @pytest.mark.parametrize(("name", "is_program"), [("installed", False), ("installed_program", True)])
@@ -395,21 +392,35 @@ def test_loss_reads_the_model_that_ran(dataset, name, monkeypatch):
     check_round(lambda: (model.zero_grad() or model, LOSS_BUILDERS[name](model)), dataset, OWNERS, 0.1)
 
 
-@pytest.mark.xfail(reason="no object records which thread changed it", raises=AssertionError, strict=True)
 def test_checks_keep_the_writes_of_another_thread(dataset):
-    status = {"events": []}
+    events, stop_request = [], threading.Event()
+
+    def compute_loss(outputs, targets):
+        events.append("call")
+        return functional.mse_loss(outputs, targets)
+
+    def draw_values():
+        """Return the number of draws."""
+        count = 0
+        while not stop_request.wait(0.001):
+            events.append(torch.rand(1).item())
+            count += 1
+        return count
+
+    torch.manual_seed(1)
+    expected = [torch.rand(1).item() for _ in range(100_000)]
+    model = nn.Linear(4, 1)
+    torch.manual_seed(1)
     with ThreadPoolExecutor(1) as executor:
-
-        def compute_loss(outputs, targets):
-            # The wait only fixes the order of the two threads.
-            executor.submit(status["events"].append, 1).result()
-            return functional.mse_loss(outputs, targets)
-
-        LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, compute_loss)
-    assert status["events"]
+        future = executor.submit(draw_values)
+        try:
+            assert LocalTrainer(model, dataset, OWNERS, compute_loss, vectorize=False).run_round().any()
+        finally:
+            stop_request.set()
+    assert events == expected[: future.result()] != []
 
 
-def test_trainers_in_threads_share_a_model_that_is_not_copied(dataset):
+def test_trainers_in_threads_share_a_model(dataset):
     model = GLOBAL_MODELS["main"] = PenalizedModel()
     trainers = [LocalTrainer(model, dataset, OWNERS, PenalizedLoss()) for _ in range(3)]
     for offset, trainer in enumerate(trainers):
@@ -428,10 +439,10 @@ def test_loss_that_draws_for_some_patients_has_a_stream_for_each(dataset, select
         return functional.mse_loss(outputs[rows], targets[rows])
 
     trainer = LocalTrainer(nn.Linear(4, 1), dataset, OWNERS, compute_loss, clip_norm=1e6)
-    assert set(trainer.engine.plan.formats) == {1, 2, 3, 4}
+    assert trainer.batched_row_counts == {1, 2}
     full_sum = trainer.run_round()
     assert compute_relative_error(sum(trainer.run_round([index]) for index in range(24)), full_sum) < 1e-12
-    assert compute_relative_error(trainer.run_round(is_same_key=False), full_sum) > 1e-3
+    assert compute_relative_error(trainer.run_round(key=b"2"), full_sum) > 1e-3
 
 
 @pytest.mark.parametrize(
@@ -472,43 +483,3 @@ def test_compiled_function_runs_eagerly(dataset):
     activation = torch.compile(lambda values: values.tanh(), backend=fail_compilation)
     model = Composite(lambda layer, rows: activation(layer(rows)), nn.Linear(4, 1))
     assert LocalTrainer(model, dataset, OWNERS, nn.MSELoss(), vectorize=False).run_round().any()
-
-
-GENERATOR_KINDS = {
-    "Generator": (np.random.default_rng, lambda generator: generator.normal()),
-    "MT19937": (lambda seed: np.random.Generator(np.random.MT19937(seed)), lambda generator: generator.normal()),
-    "RandomState": (np.random.RandomState, lambda generator: generator.normal()),
-    "Random": (random.Random, lambda generator: generator.random()),
-    "torch": (lambda seed: torch.Generator().manual_seed(seed), lambda item: torch.rand((), generator=item).item()),
-}
-
-
-class ItemGeneratorDataset:
-    def __init__(self, row_count, kind):
-        create_generator, self.draw_value = GENERATOR_KINDS[kind]
-        self.generators = list(map(create_generator, range(row_count)))
-        self.input_generator, self.target_generator, self.read_count = create_generator(0), create_generator(0), 0
-
-    def __getitem__(self, index):
-        self.read_count += 1
-        generators = self.generators[index], self.input_generator, self.target_generator
-        return torch.tensor(list(map(self.draw_value, generators))), torch.zeros(1)
-
-
-@pytest.mark.parametrize("kind", GENERATOR_KINDS)
-@pytest.mark.parametrize(("row_count", "expected_read_count"), [(1, 1), (3, 6)])
-def test_item_generator_is_independent_of_other_patients(row_count, expected_read_count, kind):
-    dataset, row_indexes = ItemGeneratorDataset(row_count + 2, kind), np.arange(row_count)
-    (expected,) = RowSource(dataset).load_rows(row_indexes + 1, seed=7)
-    (actual,) = RowSource(ItemGeneratorDataset(row_count, kind)).load_rows(row_indexes, seed=7)
-    assert torch.equal(actual.columns[0], expected.columns[0])
-    assert len(actual.columns[0].unique()) == 3 * row_count
-    assert dataset.read_count == expected_read_count
-
-
-def test_second_read_does_not_seed_unused_generators(monkeypatch):
-    dataset, seeds = ItemGeneratorDataset(3, "Random"), []
-    source, set_seed = RowSource(dataset), dataset.generators[2].seed
-    monkeypatch.setattr(dataset.generators[2], "seed", lambda seed: seeds.append(seed) or set_seed(seed))
-    source.load_rows(np.arange(2), seed=7)
-    assert (dataset.read_count, len(seeds)) == (4, 1)

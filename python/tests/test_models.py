@@ -23,7 +23,7 @@ def create_trainer(case, **options):
     model = case.build_model()
     inputs = torch.stack([case.generate_row() for _ in LEDGER_INDEXES])
     dataset = TensorDataset(inputs, torch.randint(3, (len(inputs),)))
-    trainer = LocalTrainer(model, dataset, LEDGER_INDEXES, LOSS_FUNCTION, max_batch_row_count=64, **options)
+    trainer = LocalTrainer(model, dataset, LEDGER_INDEXES, LOSS_FUNCTION, **options)
     for weight in trainer.weights.values():
         weight += torch.randn_like(weight) / 20
     return model, dataset, trainer
@@ -51,7 +51,8 @@ def test_sum_matches_plain_loop_and_bounds_each_patient(name):
     # At this clip norm, most models have both clipped and unclipped patients.
     case, clip_norm = DETERMINISTIC_CASES[name], 3
     model, dataset, trainer = create_trainer(case, clip_norm=clip_norm)
-    assert trainer.get_strategy() == case.expected_strategy, trainer.engine.sequential_reason
+    assert trainer.get_strategy() == case.expected_strategy, trainer.sequential_reason
+    assert trainer.batched_row_counts in (set(), {1, 2, 3, 5}), trainer.sequential_reason
     description, actual = describe_model(model), trainer.run_round()
     assert describe_model(model) == description
     check_patient_removal(trainer, clip_norm)
@@ -77,7 +78,6 @@ def test_evaluation_matches_plain_loop(name):
     model, dataset, trainer = create_trainer((DETERMINISTIC_CASES | RANDOM_CASES)[name], task="multiclass")
     rows = trainer.run_round()
     load_weights(model.eval(), trainer.weights)
-    assert np.count_nonzero(np.diff(rows["patient"])) == len(ROW_COUNTS) - 1, "a patient's rows are not adjacent"
     for patient in range(len(ROW_COUNTS)):
         (inputs, labels), actual = dataset[patient == LEDGER_INDEXES], rows[rows["patient"] == patient]
         assert actual["loss"] == pytest.approx(LOSS_FUNCTION(model(inputs), labels).item(), rel=1e-4)

@@ -1,6 +1,7 @@
+"""A call that blocks, exits or is killed costs at most its own patient."""
+
 import asyncio
 import ctypes
-import multiprocessing
 import os
 import re
 import select
@@ -9,281 +10,241 @@ import subprocess
 import sys
 import threading
 import time
-from contextlib import closing
-from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.utils.data import Dataset, TensorDataset
+from torch.utils.data import TensorDataset
 
-from local_round import LocalTrainer, compute_relative_error
-from model_cases import Composite
-from pomona import _engine
-from pomona._processes import _Child
-from pomona._watchdog import CallTimer, SharedState
+from local_round import LocalStudy, LocalTrainer, compute_relative_error
+from pomona import _processes
+from pomona._clipping import ClippedSum
+from pomona.torch import Metrics
 
-pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="worker processes are forked only on Linux")
-
-
-class ParentOnlyDataset(Dataset):
-    def __init__(self, *tensors):
-        self.tensors, self.process_id = tensors, os.getpid()
-
-    def __getitem__(self, index):
-        assert os.getpid() == self.process_id
-        return tuple(tensor[index] for tensor in self.tensors)
+TASKS = [None, "regression"]
+TIMEOUT_SECONDS = 3
 
 
-def create_trainer(compute_outputs):
-    arguments = TensorDataset(torch.randn(200, 4), torch.ones(200, 1)), range(200), nn.MSELoss()
-    return LocalTrainer(Composite(compute_outputs, nn.Linear(4, 1)), *arguments, vectorize=False)
+@pytest.fixture(autouse=True)
+def restore_thread_count():
+    torch.manual_seed(0)
+    yield
+    torch.set_num_threads(1)
+
+
+def create_study(inject_fault, faulty_ids, task=None, core_count=1, patient_count=12):
+    """The loss calls `inject_fault` for the patients of `faulty_ids`."""
+
+    def compute_loss(model, inputs):
+        if inputs.max() == 100:
+            inject_fault()
+        return model(inputs).square()
+
+    def compute_metrics(model, inputs):
+        return Metrics(compute_loss(model, inputs))
+
+    table = torch.randn(patient_count, 4)
+    table[faulty_ids] = 100
+    torch.set_num_threads(core_count)
+    return LocalStudy(nn.Linear(4, 1), list(table), compute_loss, [torch.ones(4)], task=task, metrics=compute_metrics)
+
+
+def check_results(actual, expected):
+    assert len(expected)
+    assert actual.tolist() == (expected.tolist() if actual.dtype.names else pytest.approx(expected, abs=1e-12))
+
+
+def list_worker_ids(study):
+    return list(study.engine._pool._process_ids.values())
 
 
 @pytest.mark.parametrize("task", [None, "multiclass"])
-@pytest.mark.parametrize("dataset_class", [TensorDataset, ParentOnlyDataset])
 @pytest.mark.parametrize("vectorize", [True, False])
-def test_processes_give_the_result_of_one_process(vectorize, dataset_class, task, caplog):
-    torch.manual_seed(0)
+def test_several_workers_give_the_result_of_one(vectorize, task):
     model = nn.Sequential(nn.Linear(200, 200), nn.Dropout(0.5), nn.GELU(), nn.Linear(200, 3))
-    dataset = dataset_class(torch.randn(300, 200), torch.randint(3, (300,)))
+    dataset = TensorDataset(torch.randn(300, 200), torch.randint(3, (300,)))
     dataset.tensors[1][7] = 3
-    options = {"vectorize": vectorize, "task": task, "max_batch_row_count": 32, "example_item": dataset[0]}
-    local = LocalTrainer(model, dataset, np.arange(300) % 170, nn.CrossEntropyLoss(), **options)
-    expected = local.run_round()
-    with closing(local.trainer):
-        local.engine.start_processes(3)
-        assert len(multiprocessing.active_children()) == 3
-        for actual in local.run_round(), local.run_round():
-            if task:
-                assert np.sort(actual).tolist() == np.sort(expected).tolist()
-            else:
-                assert compute_relative_error(actual, expected) < 1e-12
-    assert not multiprocessing.active_children()
-    assert caplog.text.count("{'IndexError': 1}") == 3
+    results = []
+    for core_count in 1, 3:
+        torch.set_num_threads(core_count)
+        options = {"vectorize": vectorize, "task": task, "max_batch_bytes": 1 << 20}
+        trainer = LocalTrainer(model, dataset, np.arange(300) % 170, nn.CrossEntropyLoss(), **options)
+        results += [trainer.run_round(), trainer.run_round()]
+        assert (len(list_worker_ids(trainer)), trainer.zeroed_counts) == (core_count, {"IndexError": 1})
+    for actual in results[1:]:
+        assert actual.tolist() == results[0].tolist() if task else compute_relative_error(actual, results[0]) < 1e-12
 
 
-def test_long_round_uses_every_allowed_core(tmp_path):
-    def record_process(layer, rows):
-        (tmp_path / str(os.getpid())).touch()
-        time.sleep(0.01)
-        return layer(rows)
-
-    local = create_trainer(record_process)
-    torch.set_num_threads(3)
-    try:
-        assert local.prepare_rounds().expected_seconds >= 200 * 0.01 / 4
-        for path in tmp_path.iterdir():
-            path.unlink()
-        local.run_round()
-        assert (len(list(tmp_path.iterdir())), torch.get_num_threads()) == (3, 3)
-    finally:
-        torch.set_num_threads(1)
-        local.trainer.close()
+def spin_forever():
+    while True:
+        pass
 
 
-@pytest.mark.parametrize("inject_fault", [lambda: time.sleep(60), lambda: 1 / 0, lambda: os._exit(1)])
-def test_training_continues_in_one_process_if_forked_ones_fail(inject_fault, monkeypatch, caplog):
-    parent_id = os.getpid()
-    local = create_trainer(lambda layer, rows: layer(rows) if os.getpid() == parent_id else inject_fault())
-    expected = local.run_round()
-    monkeypatch.setattr(_engine, "_PROCESS_START_TIMEOUT_SECONDS", 1)
-    local.engine.start_processes(2)
-    assert "training in one process" in caplog.text
-    assert not multiprocessing.active_children()
-    assert local.run_round().tolist() == expected.tolist()
-
-
-@pytest.mark.parametrize("process_count", [1, 3])
-@pytest.mark.parametrize("task", [None, "binary"])
-@pytest.mark.parametrize("is_computing", [False, True])
-def test_call_that_never_returns_loses_only_its_patient(is_computing, task, process_count, caplog):
-    def block_for_patient(layer, rows):
-        if rows.max() == 100:
-            while is_computing:
-                pass
-            time.sleep(3600)
-        return layer(rows)
-
-    dataset = TensorDataset(torch.randn(12, 4), torch.ones(12, 1))
-    dataset.tensors[0][[5, 11]] = 100
-    model = Composite(block_for_patient, nn.Linear(4, 1))
-    local = LocalTrainer(model, dataset, range(12), nn.BCEWithLogitsLoss(), task=task, window_seconds=5)
-    expected = local.run_round([index for index in range(11) if index != 5])
-    local.engine.start_processes(process_count)
-    assert local.engine.pool.process_count == process_count
-    actual = local.run_round()
-    assert np.sort(actual).tolist() == (
-        np.sort(expected).tolist() if task else pytest.approx(np.sort(expected), abs=1e-12)
-    )
-    assert "2 patients count as zero {'TimeoutError': 2}" in caplog.text
-    assert len(multiprocessing.active_children()) == process_count
+BLOCKING_CALLS = {
+    "sleep": lambda: time.sleep(3600),
+    "loop": spin_forever,
+    "regex that holds the interpreter lock": lambda: re.fullmatch(r"(a+)+", "a" * 60 + "!"),
+    "extension that holds the interpreter lock": lambda: ctypes.PyDLL(None).sleep(3600),
+    "suspension": lambda: os.kill(os.getpid(), signal.SIGSTOP),
+}
 
 
 @pytest.mark.parametrize(
-    "hold_lock",
-    [
-        pytest.param(lambda: re.fullmatch(r"(a+)+", "a" * 60 + "!"), id="regex"),
-        pytest.param(lambda: ctypes.PyDLL(None).sleep(60), id="extension"),
-    ],
+    ("name", "task", "core_count"),
+    [*((name, None, 1) for name in BLOCKING_CALLS), ("sleep", None, 3), ("sleep", "regression", 1)],
 )
-def test_call_that_holds_the_interpreter_lock_is_ended(hold_lock, tmp_path, caplog):
-    def block_for_patient(layer, rows):
-        if rows.max() == 100:
-            hold_lock()
-            (tmp_path / "returned").touch()
-        return layer(rows)
+def test_patient_who_blocks_delays_nobody_and_is_left_unfinished(name, task, core_count):
+    study = create_study(BLOCKING_CALLS[name], [5], task, core_count)
+    expected = study.run_round(others := [index for index in range(12) if index != 5])
+    check_results(study.run_round(timeout_seconds=TIMEOUT_SECONDS), expected)
+    # The patient is not reported as failed: only the agent may decide what lateness means.
+    assert (sorted(study.gradient_norms), study.zeroed_counts) == (others, {})
+    assert max(study.report_seconds) < TIMEOUT_SECONDS / 2
+    assert len(list_worker_ids(study)) <= core_count
+    check_results(study.run_round(others), expected)
 
-    dataset = TensorDataset(torch.randn(3, 4), torch.ones(3, 1))
-    dataset.tensors[0][1] = 100
-    model = Composite(block_for_patient, nn.Linear(4, 1))
-    local = LocalTrainer(model, dataset, range(3), nn.MSELoss(), window_seconds=10)
-    expected = local.run_round([0, 2])
-    local.engine.start_processes(1)
-    actual = local.run_round()
-    assert not (tmp_path / "returned").exists()
-    assert actual == pytest.approx(expected, abs=1e-12)
-    assert "1 patients count as zero {'TimeoutError': 1}" in caplog.text
+
+def test_slow_patients_are_added_once_they_finish():
+    expected = create_study(lambda: None, [2, 5]).run_round()
+    torch.manual_seed(0)
+    study = create_study(lambda: time.sleep(2), [2, 5])
+    check_results(study.run_round(timeout_seconds=10), expected)
+    assert len(study.report_seconds) > 1
+
+
+def test_round_that_is_too_slow_reports_its_progress_and_ends_at_the_deadline():
+    study = create_study(lambda: time.sleep(0.05), list(range(1000)), patient_count=1000)
+    total = study.run_round(timeout_seconds=TIMEOUT_SECONDS)
+    assert 0 < len(study.gradient_norms) < 1000
+    assert not study.zeroed_counts
+    check_results(total, len(study.gradient_norms) * study.run_round([0]))
 
 
 def cancel_call():
     raise asyncio.CancelledError
 
 
-def exit_for_patient(rows, exit_process):
-    if rows.max() == 100:
-        exit_process()
-    return rows
-
-
-@pytest.mark.parametrize("task", [None, "binary"])
+@pytest.mark.parametrize("task", TASKS)
 @pytest.mark.parametrize(
-    ("exit_process", "process_count", "expected_cause"),
+    ("exit_process", "core_count", "expected_cause"),
     [
-        (sys.exit, 0, "SystemExit"),
         (sys.exit, 2, "SystemExit"),
-        (cancel_call, 0, "CancelledError"),
         (cancel_call, 1, "CancelledError"),
         (lambda: signal.default_int_handler(0, None), 1, "KeyboardInterrupt"),
         (lambda: os._exit(3), 1, "ChildProcessError"),
         (lambda: os.kill(os.getpid(), signal.SIGKILL), 2, "ChildProcessError"),
     ],
 )
-def test_call_that_exits_loses_only_its_patient(exit_process, process_count, expected_cause, task, caplog):
-    dataset = TensorDataset(torch.randn(12, 4), torch.ones(12, 1))
-    dataset.tensors[0][[5, 11]] = 100
-    model = Composite(lambda layer, rows: layer(exit_for_patient(rows, exit_process)), nn.Linear(4, 1))
-    local = LocalTrainer(model, dataset, range(12), nn.BCEWithLogitsLoss(), task=task)
-    expected = np.sort(local.run_round([index for index in range(11) if index != 5]))
-    with closing(local.trainer):
-        local.engine.pool.start_processes(process_count)
-        for _ in range(2):
-            actual = np.sort(local.run_round())
-            assert actual.tolist() == (expected.tolist() if task else pytest.approx(expected, abs=1e-12))
-    assert caplog.text.count(f"2 patients count as zero {{'{expected_cause}': 2}}") == 2
+def test_call_that_exits_loses_only_its_patient(exit_process, core_count, expected_cause, task):
+    study = create_study(exit_process, [5, 11], task, core_count)
+    expected = study.run_round([index for index in range(11) if index != 5])
+    for _ in range(2):
+        check_results(study.run_round(), expected)
+        assert study.zeroed_counts == {expected_cause: 2}
 
 
-def test_read_that_exits_loses_only_its_patient_unless_a_signal_handler_may_have(caplog):
-    class ExitingDataset(Dataset):
-        def __getitem__(self, index):
-            return exit_for_patient(torch.full((4,), 50.0 * index), sys.exit), torch.ones(1)
-
-    local = LocalTrainer(nn.Linear(4, 1), ExitingDataset(), range(3), nn.MSELoss(), example_item=ExitingDataset()[0])
-    assert local.run_round().tolist() == local.run_round([0, 1]).tolist()
-    assert "1 patients count as zero {'SystemExit': 1}" in caplog.text
-    previous_handler = signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    try:
-        with pytest.raises(SystemExit):
-            local.run_round()
-    finally:
-        signal.signal(signal.SIGTERM, previous_handler)
+def test_many_calls_that_exit_lose_no_other_patient():
+    study = create_study(lambda: os._exit(1), list(range(0, 40, 2)), patient_count=40)
+    check_results(study.run_round(), study.run_round(range(1, 40, 2)))
 
 
-def test_late_worker_that_has_been_reaped_is_replaced():
-    shared_state, process = SharedState(0), multiprocessing.get_context("fork").Process()
-    process.start()
-    process.join()
-    shared_state.start_call(1)
-    timer = CallTimer(process.pid, shared_state)
-    timer.call_number, timer._seconds = 1, 5
-    assert _Child(process, shared_state, timer).kill_if_late()
+def kill_once(path):
+    if not path.exists():
+        path.touch()
+        os.kill(os.getpid(), signal.SIGKILL)
 
 
-def test_worker_that_only_waited_for_a_processor_is_resumed(monkeypatch):
-    shared_state, process = SharedState(0), multiprocessing.get_context("fork").Process(target=time.sleep, args=(60,))
-    process.start()
-    try:
-        shared_state.start_call(1)
-        timer = CallTimer(process.pid, shared_state)
-        timer.call_number, timer._seconds = 1, 5
-        # The kernel reports a wait only once the process has run again.
-        monkeypatch.setattr(timer, "_read_wait_seconds", lambda: 5 * timer._is_suspended())
-        assert not _Child(process, shared_state, timer).kill_if_late()
-        assert process.is_alive()
-        assert not timer._is_suspended()
-    finally:
-        process.kill()
-        process.join()
+def test_worker_that_is_killed_during_a_call_loses_no_patient(tmp_path):
+    study = create_study(lambda: kill_once(tmp_path / "killed"), [5])
+    actual = study.run_round()
+    assert (tmp_path / "killed").exists()
+    assert not study.zeroed_counts
+    check_results(actual, study.run_round())
 
 
-def test_suspended_worker_loses_no_patient(caplog):
-    def suspend_for_patient(layer, rows):
-        if rows.max() == 100:
-            os.kill(os.getpid(), signal.SIGSTOP)
-        return layer(rows)
+def test_worker_that_is_killed_while_it_adds_loses_no_patient(tmp_path, monkeypatch):
+    def add_gradient_and_exit(total, *arguments):
+        norm = add_gradient(total, *arguments)
+        if norm > 1000:
+            kill_once(tmp_path / "killed")
+        return norm
 
-    def resume_process(process_id):
-        os.waitid(os.P_PID, process_id, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        time.sleep(3)
-        os.kill(process_id, signal.SIGCONT)
-
-    dataset = TensorDataset(torch.full((1, 4), 100.0), torch.ones(1, 1))
-    model = Composite(suspend_for_patient, nn.Linear(4, 1))
-    with closing((local := LocalTrainer(model, dataset, [0], nn.MSELoss(), window_seconds=15)).trainer):
-        local.engine.start_processes(1)
-        (child,) = local.engine.pool._processes.values()
-        (thread := threading.Thread(target=resume_process, args=(child.process.pid,))).start()
-        assert local.run_round().any()
-        thread.join()
-    assert not caplog.text
+    add_gradient = ClippedSum.add_gradient
+    monkeypatch.setattr(ClippedSum, "add_gradient", add_gradient_and_exit)
+    study = create_study(lambda: None, [5])
+    actual = study.run_round()
+    assert (tmp_path / "killed").exists()
+    assert not study.zeroed_counts
+    check_results(actual, study.run_round())
 
 
-def test_worker_has_one_intra_op_thread():
-    program = f"""
+def test_idle_workers_that_are_killed_lose_no_patient():
+    study = create_study(lambda: None, [], core_count=3)
+    expected = study.run_round()
+    for worker, process_id in zip(study.engine._pool.workers, list_worker_ids(study), strict=True):
+        os.kill(process_id, signal.SIGKILL)
+        assert worker.connection.poll(60)
+    check_results(study.run_round(), expected)
+    assert not study.zeroed_counts
+
+
+def test_suspended_worker_loses_no_patient():
+    study = create_study(lambda: None, [])
+    expected, (process_id,) = study.run_round(), list_worker_ids(study)
+    os.kill(process_id, signal.SIGSTOP)
+    (timer := threading.Timer(1, os.kill, (process_id, signal.SIGCONT))).start()
+    check_results(study.run_round(timeout_seconds=8), expected)
+    timer.join()
+
+
+def test_template_that_inherits_a_lock_is_replaced(tmp_path, monkeypatch):
+    def block_once(*arguments):
+        if not (tmp_path / "blocked").exists():
+            (tmp_path / "blocked").touch()
+            time.sleep(3600)
+        serve_template(*arguments)
+
+    serve_template = _processes._serve_template
+    monkeypatch.setattr(_processes, "_serve_template", block_once)
+    assert create_study(lambda: None, []).run_round().any()
+
+
+def test_call_that_exits_for_an_example_is_refused():
+    with pytest.raises(ChildProcessError, match="the process that checks the model"):
+        LocalStudy(nn.Linear(4, 1), [torch.ones(4)], lambda *_: os._exit(0), [torch.ones(4)])
+
+
+PROGRAM = f"""
 import sys; sys.path = {sys.path}
 import torch
-from pomona._processes import WorkerPool
-def get_thread_count(_): return torch.get_num_threads()
-(pool := WorkerPool(None)).start_processes(1)
-print(*pool.broadcast_task(get_thread_count))
-"""
-    assert subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"OMP_NUM_THREADS": "4"}) == b"1\n"
-
-
-def test_killed_worker_raises_instead_of_losing_patients():
-    local = create_trainer(lambda layer, rows: layer(rows))
-    with closing(local.trainer):
-        local.engine.start_processes(2)
-        multiprocessing.active_children()[0].kill()
-        with pytest.raises(ChildProcessError, match="exited with code -9"):
-            local.run_round()
-
-
-def test_workers_exit_when_the_parent_is_killed():
-    program = f"""
-import sys; sys.path = {sys.path}
-from pomona._processes import WorkerPool
-WorkerPool(None).start_processes(2)
-print(flush=True)
+from local_round import LocalStudy
+def compute_loss(model, inputs):
+    return model(inputs) * torch.get_num_threads()
+model, patients = torch.nn.Linear(1, 1, bias=False), [torch.ones(1)] * 9
+study = LocalStudy(model, patients, compute_loss, patients, clip_norm=9, vectorize=False)
+print(study.run_round(), len(study.engine._pool.workers), flush=True)
 input()
 """
-    with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
-        assert parent.stdout.readline() == b"\n"
+
+
+def test_workers_have_one_intra_op_thread_and_exit_when_the_parent_is_killed():
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "env": os.environ | {"OMP_NUM_THREADS": "2"}}
+    with subprocess.Popen([sys.executable, "-c", PROGRAM], **options) as parent:
+        line = parent.stdout.readline()
         parent.kill()
         # The pipe closes once no process has it open.
         assert select.select([parent.stdout], [], [], 60)[0]
-        assert parent.stdout.read() == b""
+        assert (line, parent.stdout.read()) == (b"[9.] 2\n", b"")
+
+
+def test_closed_engine_leaves_no_descriptor():
+    descriptor_count = len(list(Path("/proc/self/fd").iterdir()))
+    study = create_study(lambda: os._exit(1), [3, 4], core_count=2)
+    study.run_round()
+    study.engine.close()
+    assert len(list(Path("/proc/self/fd").iterdir())) <= descriptor_count
 
 
 @pytest.mark.parametrize("kind", ["parameter", "tensor", "memmap"])
@@ -297,30 +258,24 @@ def test_worker_does_not_write_to_shared_memory(kind, tmp_path):
     def compute_loss(outputs, targets):
         if targets.max() == 100:
             scales[:] = 5
-            time.sleep(3600)  # The worker ends without restoring anything.
+            os._exit(1)  # The worker ends without restoring anything.
         return (float(scales[0] * scales[-1]) * outputs - targets).square() + model.weight.square().sum()
 
     dataset = TensorDataset(torch.randn(4, 4), torch.tensor([[100.0], [1], [1], [1]]))
-    local = LocalTrainer(model, dataset, range(4), compute_loss, window_seconds=5, vectorize=False)
-    expected = local.run_round([1, 2, 3])
-    with closing(local.trainer):
-        local.engine.start_processes(1)
-        assert local.engine.pool.process_count == 1
-        actual = local.run_round()
+    trainer = LocalTrainer(model, dataset, range(4), compute_loss, vectorize=False)
+    expected = trainer.run_round([1, 2, 3])
+    assert trainer.run_round().tolist() == expected.tolist()
     assert (scales == 2).all()
-    assert actual.tolist() == expected.tolist()
 
 
 @pytest.mark.parametrize(("mode", "expected_offset"), [("rb", 3), ("r+b", 3), ("wb", 7)])
 def test_worker_has_its_own_offset_in_readable_files(mode, expected_offset, tmp_path):
+    def advance_offset():
+        assert os.lseek(descriptor, 4, os.SEEK_CUR) == 7
+
     (path := tmp_path / "constants").write_bytes(bytes(16))
     with path.open(mode, buffering=0) as file:
         file.seek(3)
-        with closing((local := create_trainer(lambda layer, rows: layer(rows))).trainer):
-            local.engine.start_processes(1)
-            assert list(local.engine.pool.broadcast_task(partial(advance_offset, file.fileno()))) == [7]
-        assert file.tell() == expected_offset
-
-
-def advance_offset(descriptor, worker):
-    return os.lseek(descriptor, 4, os.SEEK_CUR)
+        descriptor = file.fileno()
+        (study := create_study(advance_offset, [5])).run_round()
+        assert (file.tell(), study.zeroed_counts) == (expected_offset, {})

@@ -8,6 +8,9 @@ import pytest
 import pomona
 from pomona import _study
 
+SETTING_NAMES = "round_count", "clip_norm", "sampling_rate", "min_training_seconds", "max_training_seconds"
+DESCRIPTION = {"tensors": [], **dict.fromkeys(SETTING_NAMES, 1)}
+
 
 @pytest.mark.parametrize("failed_operation", ["resolve", "start", "next"])
 def test_restart_is_outlasted_and_tokens_are_resolved_again(
@@ -29,7 +32,7 @@ def test_restart_is_outlasted_and_tokens_are_resolved_again(
                 raise pomona.AgentUnavailableError("lost the connection to the agent")
             if operation == "start":
                 named_indexes = np.frombuffer(payload, "<u4").tolist()
-            return {"tensors": [], "end": "study_ended"}, np.array([7 + restart_count], "<u4").tobytes()
+            return DESCRIPTION | {"end": "study_ended"}, np.array([7 + restart_count], "<u4").tobytes()
 
     monkeypatch.setattr(_study, "Connection", ScriptedConnection)
     with pomona.open_study("study", iter(["token"]), socket_path="unused") as study:

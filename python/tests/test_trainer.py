@@ -1,14 +1,11 @@
-"""Datasets, invalid records, state, limits and refusals, without an agent."""
+"""Random streams, invalid records, state and batches, without an agent."""
 
 import copy
 import itertools
 import os
 import random
 import sys
-import threading
-import timeit
 from types import ModuleType, SimpleNamespace
-from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -17,18 +14,20 @@ from torch import nn
 from torch.nn import functional
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.utils.checkpoint import checkpoint
-from torch.utils.data import ConcatDataset, Dataset, TensorDataset
+from torch.utils.data import Subset, TensorDataset
 
-from local_round import Clock, LocalTrainer, compute_losses, compute_relative_error, sum_clipped_gradients
+from local_round import (
+    LocalStudy,
+    LocalTrainer,
+    check_study,
+    compute_losses,
+    compute_relative_error,
+    sum_clipped_gradients,
+)
 from model_cases import Composite
-from pomona import _engine, _layers, _rows, _time_limit
+from pomona import _planning, _vectorized, _worker
 from pomona._clipping import CLIP_FRACTION
-from pomona._references import find_generators
-from pomona._sequential import SequentialRunner
-from pomona._vectorized import BatchRunner
 from pomona.torch import measure_round
-
-EXAMPLE_ITEM = torch.zeros(8), torch.zeros(1)
 
 
 @pytest.fixture(autouse=True)
@@ -47,7 +46,7 @@ def check_against_loop(model, dataset, ledger_indexes, loss_function, **options)
 def measure_first_patient_effect(trainer):
     full_sum = trainer.run_round()
     assert full_sum.any()
-    return np.linalg.norm(full_sum - trainer.run_round(trainer.cohort.ledger_indexes[1:]))
+    return np.linalg.norm(full_sum - trainer.run_round(trainer.ledger_indexes[1:]))
 
 
 def test_changing_a_row_count_does_not_shift_dropout_masks():
@@ -67,24 +66,23 @@ def test_dropout_masks_have_the_stated_rate_and_differ_by_patient_row_and_round(
     first, second, both_rows = (trainer.run_round([patient]) for patient in range(3))
     assert set(first) == {0, 1.25}
     assert np.mean(first == 0) == pytest.approx(0.2, abs=0.03)
-    for total in first + second, both_rows, first + trainer.run_round([0], is_same_key=False):
+    for total in first + second, both_rows, first + trainer.run_round([0], key=b"2"):
         assert np.mean(total == 0) == pytest.approx(0.04, abs=0.015)
 
 
-class AugmentedDataset(Dataset):
-    def __init__(self):
-        self.generator = np.random.default_rng(0)
-
-    def __getitem__(self, index):
-        noise = torch.randn(8) + random.gauss(0, 1) + np.random.randn() + self.generator.normal()
-        return noise, torch.tensor([100.0])
+def create_constant_dataset(row_count):
+    return TensorDataset(torch.ones(row_count, 8), torch.full((row_count, 1), 100.0))
 
 
 def test_augmentation_does_not_couple_patients_or_change_global_generators():
-    model = nn.Linear(8, 1)
+    def compute_loss(model, inputs):
+        return 100 * model(inputs + torch.randn(8) + random.gauss(0, 1) + np.random.randn() + generator.normal())
+
+    model, generator = nn.Linear(8, 1), np.random.default_rng(0)
     states = torch.get_rng_state().tolist(), random.getstate(), np.random.get_state()[1].tolist()
-    trainer = LocalTrainer(model, AugmentedDataset(), range(300), nn.MSELoss(), example_item=EXAMPLE_ITEM)
-    assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
+    study = LocalStudy(model, [torch.zeros(8)] * 300, compute_loss, [torch.zeros(8)])
+    assert measure_first_patient_effect(study) == pytest.approx(CLIP_FRACTION)
+    assert compute_relative_error(study.run_round(key=b"2"), study.run_round()) > 1e-3
     assert states == (torch.get_rng_state().tolist(), random.getstate(), np.random.get_state()[1].tolist())
 
 
@@ -100,32 +98,17 @@ def create_closure_noise():
     return lambda inputs: inputs + torch.randn(inputs.shape, generator=generator)
 
 
-class TransformedDataset(Dataset):
-    def __init__(self, *transforms):
-        self.pipeline = SimpleNamespace(transforms=transforms)
-
-    def __getitem__(self, index):
-        return self.pipeline.transforms[0](torch.zeros(8)), torch.tensor([100.0])
-
-
 @pytest.mark.parametrize("add_noise", [add_module_noise, create_closure_noise()])
-@pytest.mark.parametrize("owner", ["dataset", "model", "loss"])
+@pytest.mark.parametrize("owner", ["model", "loss"])
 def test_generator_in_a_global_or_closure_does_not_couple_patients(add_noise, owner):
-    model, dataset = nn.Linear(8, 1), TransformedDataset(add_noise if owner == "dataset" else torch.ones_like)
+    model, dataset = nn.Linear(8, 1), create_constant_dataset(300)
     if owner == "model":
         model.register_forward_pre_hook(lambda _, inputs: add_noise(inputs[0]))
     loss_function = (
         (lambda outputs, targets: 1e4 * outputs * add_noise(0 * targets)) if owner == "loss" else nn.MSELoss()
     )
-    trainer = LocalTrainer(model, dataset, range(300), loss_function, example_item=EXAMPLE_ITEM)
+    trainer = LocalTrainer(model, dataset, range(300), loss_function)
     assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
-
-
-def test_generator_deep_inside_a_dataset_is_found():
-    owner = generator = np.random.default_rng(0)
-    for _ in range(9):
-        owner = SimpleNamespace(**{f"field_{index}": index for index in range(100)}, inner=owner)
-    assert [item for _, item in find_generators(owner)] == [generator]
 
 
 def add_imported_noise(inputs):
@@ -139,16 +122,10 @@ def test_generator_in_another_module_does_not_couple_patients(is_imported, monke
     settings = ModuleType("program_settings")
     settings.__file__, settings.generator = __file__, np.random.default_rng(0)
     monkeypatch.setitem(sys.modules, "program_settings", settings)
-    dataset = TransformedDataset(add_imported_noise if is_imported else lambda x: x + settings.generator.normal())
-    trainer = LocalTrainer(nn.Linear(8, 1), dataset, range(30), nn.MSELoss(), example_item=EXAMPLE_ITEM)
+    add_noise = add_imported_noise if is_imported else lambda x: x + settings.generator.normal()
+    model = Composite(lambda layer, rows: layer(add_noise(rows)), nn.Linear(8, 1))
+    trainer = LocalTrainer(model, create_constant_dataset(30), range(30), nn.MSELoss())
     assert measure_first_patient_effect(trainer) == pytest.approx(CLIP_FRACTION)
-
-
-def test_generator_of_each_concatenated_dataset_is_found():
-    parts = [TensorDataset(torch.ones(1)) for _ in range(100)]
-    for part in parts:
-        part.generator = np.random.default_rng(0)
-    assert [item for _, item in find_generators(ConcatDataset(parts))] == [part.generator for part in parts]
 
 
 RANDOM_DRAWS = {
@@ -167,28 +144,27 @@ def test_draw_that_rarely_matters_is_not_frozen_into_a_trace(name):
     model = Composite(lambda layer, rows: layer(-rows if draw_value() == 0.5 else rows), nn.Linear(4, 1))
     trainer = LocalTrainer(model, TensorDataset(torch.ones(20, 4), torch.ones(20, 1)), range(20), nn.MSELoss())
     assert trainer.get_strategy() == "sequential"
-    assert "random generator" in trainer.engine.sequential_reason
+    assert "random generator" in trainer.sequential_reason
 
 
 def test_state_outside_the_model_is_refused():
     model, counter = nn.Linear(8, 1), itertools.count()
     model.register_forward_pre_hook(lambda _, inputs: inputs[0] + next(counter))
     with pytest.raises(ValueError, match="attribute of a module"):
-        LocalTrainer(model, TransformedDataset(torch.ones_like), range(20), nn.MSELoss(), example_item=EXAMPLE_ITEM)
+        LocalTrainer(model, create_constant_dataset(20), range(20), nn.MSELoss())
 
 
-def test_empty_sample_does_not_shift_the_masks_of_later_rounds():
-    model, sums = nn.Sequential(nn.Dropout(0.5), nn.Linear(8, 1)), []
-    for sample_size in 0, 1:
-        local = LocalTrainer(
-            model, TransformedDataset(torch.ones_like), range(300), nn.MSELoss(), example_item=EXAMPLE_ITEM
-        )
-        patients = local.cohort.find_patients(local.cohort.ledger_indexes[:sample_size])
-        weights = {name: value.numpy() for name, value in local.weights.items()}
-        first_round = SimpleNamespace(weights=weights, patients=patients, is_expired=True, is_evaluation=False)
-        local.trainer.train_round(first_round, local.dataset)
-        sums.append(local.run_round(is_same_key=False))
-    assert np.linalg.norm(sums[0] - sums[1]) == 0
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize("shape", [(4,), (300,), (40, 300)], ids=["stored", "factored", "deferred"])
+def test_unsampled_patients_are_computed_and_add_nothing(shape, vectorize):
+    model = nn.Sequential(nn.Linear(shape[-1], shape[-1]), nn.Dropout(0.5), nn.Linear(shape[-1], 1))
+    dataset = TensorDataset(torch.randn(50, *shape), torch.randn(50, *shape[:-1], 1))
+    dataset.tensors[0][[3, 4]] = torch.nan
+    trainer = LocalTrainer(model, dataset, range(50), nn.MSELoss(), vectorize=vectorize)
+    expected = trainer.run_round(range(0, 50, 3))
+    assert compute_relative_error(trainer.run_round(sampled_ids=range(0, 50, 3)), expected) < 1e-12
+    assert not trainer.run_round(sampled_ids=[]).any()
+    assert np.count_nonzero(np.array([*trainer.gradient_norms.values()]) > 0) == 48
 
 
 class StatefulModel(nn.Linear):
@@ -221,7 +197,7 @@ STATE_WRITERS = {
 def test_state_reaches_neither_the_next_patient_nor_the_caller(name):
     model, dataset = StatefulModel(STATE_WRITERS[name]), TensorDataset(torch.randn(20, 4), torch.randn(20, 1))
     initial_model = copy.deepcopy(model)
-    actual = LocalTrainer(model, dataset, range(20), nn.MSELoss(), max_batch_row_count=32).run_round()
+    actual = LocalTrainer(model, dataset, range(20), nn.MSELoss()).run_round()
     torch.testing.assert_close(model.state_dict(), initial_model.state_dict(), rtol=0, atol=0)
     assert (model.previous, model.history) == (0, [])
     expected = 0
@@ -249,14 +225,13 @@ def test_loss_that_references_the_model_uses_the_weights_of_the_round():
 
     # The trainer does not search a dataset for references.
     dataset.weight = model.weight
-    with pytest.raises(ValueError, match="'weight' is used through a reference from outside the model"):
-        LocalTrainer(model, dataset, range(20), lambda outputs, _: outputs + dataset.weight.sum())
+    check_against_loop(model, dataset, range(20), lambda outputs, _: outputs + dataset.weight.square().sum())
 
 
 LOSS_FUNCTIONS = {
     "sum": nn.CrossEntropyLoss(reduction="sum"),
     "unreduced": nn.CrossEntropyLoss(reduction="none", label_smoothing=0.1),
-    "class weights": nn.CrossEntropyLoss(torch.tensor([1.0, 5, 20])),
+    "class weights": nn.CrossEntropyLoss(torch.tensor([1.0, 5, 20]), reduction="none"),
     "ignored class": nn.CrossEntropyLoss(ignore_index=2),
     "last row": lambda outputs, targets: functional.cross_entropy(outputs[-1], targets[-1]),
     "boolean mask": lambda outputs, targets: outputs[targets > 0].square().sum(),
@@ -267,7 +242,7 @@ LOSS_FUNCTIONS = {
 def test_loss_function_receives_all_rows_of_one_patient(name):
     dataset = TensorDataset(torch.randn(150, 6) / 3, torch.randint(3, (150,)))
     trainer = check_against_loop(nn.Linear(6, 3), dataset, torch.randint(50, (150,)).numpy(), LOSS_FUNCTIONS[name])
-    assert trainer.get_strategy() == ("sequential" if name == "boolean mask" else "rows")
+    assert trainer.get_strategy() == ("sequential" if name == "boolean mask" else "batched")
 
 
 class KeywordModel(nn.Module):
@@ -295,32 +270,79 @@ def test_dictionary_and_tuple_inputs(vectorize):
     expected = check_against_loop(dictionary_model, dataset, ledger_indexes, compute_loss, **options)
     for items in dataset, tuple_dataset:
         trainer = LocalTrainer(model, items, ledger_indexes, compute_loss, vectorize=vectorize, example_item=items[0])
-        assert trainer.get_strategy() == ("rows" if vectorize else "sequential")
+        assert trainer.get_strategy() == ("batched" if vectorize else "sequential")
         assert compute_relative_error(trainer.run_round(), expected.run_round()) < 1e-6
-    trainer = LocalTrainer(model, dataset, ledger_indexes, compute_loss, task="multiclass", **options)
-    outputs = [model(**{key: value[None] for key, value in inputs[row].items()}) for row in (3, 28)]
-    assert trainer.run_round([3])["prediction"].tolist() == [item["logits"].argmax() for item in outputs]
 
 
-def test_rows_of_unequal_length_are_trained_on():
+def test_patients_of_varying_length_are_batched_only_with_the_shapes_of_the_example():
     model = Composite(lambda layer, rows: layer(rows).tanh().mean(dim=1), nn.Linear(6, 1))
-    dataset = [(torch.randn(length, 6), torch.rand(1)) for length in [3] * 16 + [5] * 4 + [3] * 2 + [4] * 18]
-    loss_function = nn.BCEWithLogitsLoss(reduction="sum")
-    actual = LocalTrainer(model, dataset, [*range(20)] * 2, loss_function, example_item=dataset[0]).run_round()
-    losses = (
-        sum(loss_function(model(row[None]), target[None]) for row, target in dataset[patient::20])
-        for patient in range(20)
-    )
-    assert compute_relative_error(actual, sum_clipped_gradients(model, losses)) < 1e-5
+    dataset = [(torch.randn(1 + row % 4, 6), torch.rand(1)) for row in range(40)]
+    trainer = check_against_loop(model, dataset, [*range(20)] * 2, nn.MSELoss(), example_item=dataset[2])
+    assert np.flatnonzero(trainer.is_batched).tolist() == list(range(2, 20, 4))
+    assert "no example consists of tensors with their" in trainer.sequential_reason
 
 
-def test_targets_of_unequal_length_give_the_mean_of_the_row_losses():
-    model, dataset = nn.Linear(6, 1), [(torch.randn(length, 6), torch.rand(length, 1)) for length in (3, 4)]
-    actual = LocalTrainer(
-        model, dataset, [0, 0], nn.MSELoss(), clip_norm=100, example_item=(torch.zeros(4, 6), torch.zeros(4, 1))
-    ).run_round()
-    loss = sum(functional.mse_loss(model(row), target) for row, target in dataset) / 2
-    assert compute_relative_error(actual, sum_clipped_gradients(model, [loss], 100)) < 1e-5
+def test_patient_with_another_key_order_gets_that_order():
+    def compute_loss(model, patient):
+        return model(torch.cat(list(patient.values()))).square()
+
+    patients = [{"a": torch.randn(2), "b": torch.randn(2)} for _ in range(9)] + [
+        {"b": torch.ones(2), "a": -torch.ones(2)}
+    ]
+    study = check_study(nn.Linear(4, 1), patients, compute_loss, patients[:1])
+    assert study.is_batched.tolist() == [True] * 9 + [False]
+
+
+def test_patients_of_any_type_and_strides_match_plain_loop():
+    def compute_loss(model, patient):
+        inputs = torch.from_numpy(patient["x"]) if isinstance(patient["x"], np.ndarray) else patient["x"]
+        return patient["factor"] * model(inputs).square().mean()
+
+    images = torch.randn(9, 3, 2, 4, 4)
+    columns = [*images[:3], *images[3:6].numpy(), *(item.to(memory_format=torch.channels_last) for item in images[6:])]
+    patients = [{"x": item, "factor": 2.0 if index == 0 else torch.tensor(2.0)} for index, item in enumerate(columns)]
+    study = check_study(nn.Conv2d(2, 2, 3), patients, compute_loss, patients[:2])
+    assert np.flatnonzero(study.is_batched).tolist() == [1, 2, 6, 7, 8]
+
+
+def test_patient_whose_loss_is_a_constant_has_a_zero_gradient():
+    def compute_loss(model, rows):
+        return model(rows).sum() if len(rows) > 1 else torch.zeros(())
+
+    for vectorize in True, False:
+        patients = [torch.ones(1, 2), torch.ones(2, 2)]
+        study = LocalStudy(nn.Linear(2, 1, bias=False), patients, compute_loss, patients, 100, vectorize=vectorize)
+        assert (study.run_round().tolist(), study.zeroed_counts) == ([2, 2], {})
+
+
+def test_subset_of_a_table_has_its_rows():
+    model, table, indexes = nn.Linear(4, 1), TensorDataset(torch.randn(20, 4), torch.randn(20, 1)), [7, 2, -1]
+    assert check_against_loop(model, Subset(table, indexes), [5, 1, 5], nn.MSELoss()).is_batched.all()
+
+
+def test_table_is_checked_with_its_own_layout():
+    dataset, example_item = TensorDataset(torch.randn(20, 3, 4), torch.ones(20, 3, 1)), (torch.zeros(8, 4), 0)
+    assert check_against_loop(
+        nn.Linear(4, 1), dataset, range(20), nn.MSELoss(), example_item=example_item
+    ).is_batched.all()
+    dataset = TensorDataset(torch.ones(20, 4, dtype=torch.float64), torch.ones(20, 1))
+    with pytest.raises(ValueError, match=r"of dtypes \[torch.float64, torch.float32\]"):
+        LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss(), example_item=(torch.ones(4), torch.ones(1)))
+
+
+def test_each_item_is_read_before_the_first_round_and_only_by_the_caller():
+    class CountingDataset(list):
+        def __getitem__(self, index):
+            assert os.getpid() == process_id
+            read_indexes.append(index)
+            return super().__getitem__(index)
+
+    process_id, read_indexes = os.getpid(), []
+    trainer = LocalTrainer(nn.Linear(8, 1), CountingDataset(create_constant_dataset(200)), range(200), nn.MSELoss())
+    assert set(read_indexes) == set(range(200))
+    read_indexes.clear()
+    assert trainer.run_round().any()
+    assert (read_indexes, trainer.zeroed_counts) == ([], {})
 
 
 def test_squeeze_is_refused_whatever_the_row_counts():
@@ -340,71 +362,16 @@ def test_example_item_replaces_random_values():
     check_against_loop(model, dataset, range(20), nn.MSELoss(), example_item=(2000, torch.ones(1)))
 
 
-def test_outputs_that_do_not_fit_the_evaluation_task_are_refused():
-    dataset = TensorDataset(torch.randn(20, 4), torch.randint(3, (20,)))
-    with pytest.raises(ValueError, match=r"does not fit evaluation\.task binary"):
-        LocalTrainer(nn.Linear(4, 3), dataset, range(20), nn.CrossEntropyLoss(), task="binary")
-
-
 @pytest.mark.parametrize("column", [1, 0], ids=["label", "embedding index"])
-def test_invalid_patients_count_as_zero_and_add_no_work(column, caplog):
+def test_invalid_patients_count_as_zero_and_stay_in_their_batch(column):
     model = nn.Sequential(nn.Embedding(3, 8), nn.Linear(8, 3))
     dataset = TensorDataset(torch.randint(3, (1024,)), torch.randint(3, (1024,)))
-    trainer = LocalTrainer(model, dataset, range(1024), nn.CrossEntropyLoss(), max_batch_row_count=256)
-    expected = trainer.run_round([index for index in range(1024) if index % 16])
     dataset.tensors[column][::16] = 987654
-    with (
-        patch.object(BatchRunner, "run_batch", autospec=True, side_effect=BatchRunner.run_batch) as run_batch,
-        patch.object(SequentialRunner, "run_patient") as run_patient,
-    ):
-        assert compute_relative_error(trainer.run_round(), expected) < 1e-12
-    assert (run_batch.call_count, run_patient.call_count) == (4, 0)
-    assert "64 patients count as zero {'IndexError': 64}" in caplog.text
-    assert "987654" not in caplog.text
-
-
-class BlockingDataset(Dataset):
-    """Reading item 3 takes 0.5 s."""
-
-    def __getitem__(self, index):
-        if index == 3:
-            threading.Event().wait(0.5)
-        return torch.full((8,), float(index)), torch.ones(1)
-
-
-@pytest.mark.parametrize("vectorize", [True, False])
-def test_slow_read_is_not_interrupted(vectorize, caplog):
-    model, options = nn.Linear(8, 1), {"example_item": EXAMPLE_ITEM, "window_seconds": 10, "vectorize": vectorize}
-    check_against_loop(model, BlockingDataset(), range(6), nn.MSELoss(), **options)
-    assert not caplog.text
-
-
-@pytest.mark.parametrize(
-    "owner",
-    [
-        pytest.param("dataset", marks=pytest.mark.xfail(reason="a read cannot be interrupted safely", strict=True)),
-        "model",
-    ],
-)
-def test_patient_who_blocks_does_not_make_the_round_late(owner):
-    clock, rows = Clock(), TensorDataset(torch.arange(6.0)[:, None].expand(-1, 8), torch.ones(6, 1))
-
-    def block_for_patient(values):
-        if values.max() == 3:
-            threading.Event().wait(1.5)
-            clock.seconds += 1.5
-        return values
-
-    class RemoteDataset(Dataset):
-        def __getitem__(self, index):
-            return block_for_patient(rows[index][0]), rows[index][1]
-
-    model = Composite(lambda layer, x: layer(block_for_patient(x) if owner == "model" else x), nn.Linear(8, 1))
-    dataset, options = RemoteDataset() if owner == "dataset" else rows, {"example_item": EXAMPLE_ITEM}
-    trainer = LocalTrainer(model, dataset, range(6), nn.MSELoss(), window_seconds=1, **options)
-    trainer.prepare_rounds()
-    trainer.run_round()
-    assert clock.seconds < 1
+    trainer = LocalTrainer(model, dataset, range(1024), nn.CrossEntropyLoss())
+    expected = trainer.run_round([index for index in range(1024) if index % 16])
+    assert compute_relative_error(trainer.run_round(), expected) < 1e-12
+    assert trainer.is_batched.all()
+    assert trainer.zeroed_counts == {"IndexError": 64}
 
 
 def test_embedding_index_out_of_range_does_not_reach_other_patients():
@@ -413,7 +380,7 @@ def test_embedding_index_out_of_range_does_not_reach_other_patients():
     rows = [torch.arange(1, 400, 4)] + 20 * [torch.zeros(100, dtype=torch.int64)]
     dataset = [(row, torch.tensor([-1000.0])) for row in rows]
     trainer = LocalTrainer(model, dataset, range(21), nn.MSELoss(), example_item=dataset[1])
-    assert trainer.get_strategy() == "rows"
+    assert trainer.get_strategy() == "batched"
     assert measure_first_patient_effect(trainer) < 1e-12
 
 
@@ -429,18 +396,28 @@ def test_batch_size_accounts_for_activations():
     dataset = TensorDataset(torch.randn(20, 1, 8, 8), torch.ones(20, 4))
     # One row has 1 MiB of activations.
     trainer = check_against_loop(model, dataset, range(20), nn.MSELoss(), max_batch_bytes=40 << 20)
-    assert trainer.engine.plan.formats[1].batch_size == 32
+    assert trainer.summary.batch_sizes[0].sizes[-1] == 32
 
 
 def test_batch_that_runs_out_of_memory_is_not_recomputed_with_other_masks(monkeypatch):
     def raise_memory_error(*_):
         raise MemoryError
 
-    dataset = TensorDataset(torch.randn(20, 4), torch.ones(20, 1))
-    trainer = LocalTrainer(nn.Linear(4, 1), dataset, range(20), nn.MSELoss())
-    monkeypatch.setattr(BatchRunner, "run_batch", raise_memory_error)
-    with pytest.raises(MemoryError):
+    monkeypatch.setattr(_worker, "run_batch", raise_memory_error)
+    trainer = LocalTrainer(nn.Linear(8, 1), create_constant_dataset(20), range(20), nn.MSELoss())
+    with pytest.raises(ChildProcessError, match="lower max_batch_bytes"):
         trainer.run_round()
+
+
+@pytest.mark.parametrize("max_padding_count", [0, 100, 2000])
+@pytest.mark.parametrize("sizes", [(32,), (1024,), (32, 256), _planning._BATCH_SIZES])
+def test_batches_cover_every_patient_and_only_the_last_has_padding(sizes, max_padding_count):
+    for count in range(2100):
+        batch_sizes = list(_planning.BatchSizes(sizes, max_padding_count).split_patients(count))
+        assert set(batch_sizes) <= set(sizes)
+        assert sum(batch_sizes[:-1]) < max(count, 1)
+        assert count <= sum(batch_sizes)
+        assert sum(batch_sizes) - count <= max(max_padding_count, sizes[0] - 1, 31)
 
 
 @pytest.mark.filterwarnings("ignore")
@@ -458,18 +435,18 @@ def test_kernel_whose_rounding_depends_on_position_is_not_vectorized(monkeypatch
         outputs[-1] *= 1 + 2**-23
         return outputs
 
-    monkeypatch.setattr(_layers, "_HAS_ONEDNN", True)
-    monkeypatch.setattr(_layers, "_multiply_transposed", multiply_unevenly)
+    monkeypatch.setattr(_vectorized, "_HAS_ONEDNN", True)
+    monkeypatch.setattr(_vectorized, "_multiply_transposed", multiply_unevenly)
     dataset = TensorDataset(torch.randn(20, 128), torch.randn(20, 128))
     trainer = check_against_loop(nn.Linear(128, 128), dataset, range(20), nn.MSELoss())
-    assert "position" in trainer.engine.sequential_reason
+    assert "position" in trainer.sequential_reason
 
 
-@pytest.mark.parametrize("max_row_count", [8, 16, 32])
-def test_remainder_loop_does_not_couple_patients(max_row_count):
+@pytest.mark.parametrize("max_batch_bytes", [4 << 10, 8 << 10, 64 << 10, 1 << 20])
+def test_remainder_loop_does_not_couple_patients(max_batch_bytes):
     model = nn.Sequential(nn.Linear(35, 7), nn.Sigmoid(), nn.Linear(7, 3))
     dataset = TensorDataset(3 * torch.randn(600, 35), torch.randint(3, (600,)))
-    trainer = LocalTrainer(model, dataset, range(600), nn.CrossEntropyLoss(), max_batch_row_count=max_row_count)
+    trainer = LocalTrainer(model, dataset, range(600), nn.CrossEntropyLoss(), max_batch_bytes=max_batch_bytes)
     parts = [trainer.run_round(range(start, 600, 3)) for start in range(3)]
     assert np.linalg.norm(trainer.run_round() - sum(parts)) < 1e-11
 
@@ -478,43 +455,11 @@ def test_batch_size_whose_rounding_differs_is_not_used(monkeypatch):
     def multiply_by_size(inputs, weight, bias):
         return functional.linear(inputs, weight, bias) * (1 + 2**-23 * (len(inputs) <= 256))
 
-    monkeypatch.setattr(_layers, "_HAS_ONEDNN", True)
-    monkeypatch.setattr(_layers, "_multiply_transposed", multiply_by_size)
+    monkeypatch.setattr(_vectorized, "_HAS_ONEDNN", True)
+    monkeypatch.setattr(_vectorized, "_multiply_transposed", multiply_by_size)
     dataset = TensorDataset(torch.randn(257, 128), torch.randn(257, 128))
     trainer = LocalTrainer(nn.Linear(128, 128), dataset, range(257), nn.MSELoss())
     assert np.linalg.norm(trainer.run_round() - trainer.run_round(range(256)) - trainer.run_round([256])) < 1e-12
-
-
-@pytest.mark.parametrize(
-    ("lengths", "expected_message"),
-    [
-        ([4] * 100, ""),
-        ([40], ""),
-        ([4] * 20_000, "0 patients count as zero {}, and 1 exceeded"),
-        ([4, 4, 100_000], "0 patients count as zero {}, and 1 exceeded"),
-        ([100_000], "1 patients count as zero {'TimeoutError': 1}"),
-    ],
-)
-def test_large_patient_uses_a_tenth_of_the_window_at_most(lengths, expected_message, monkeypatch, caplog):
-    clock = Clock()
-
-    def advance_clock(layer, rows):
-        """A row of length 4 takes 10 ms, and the time is quadratic in the length."""
-        clock.seconds += 0.01 * len(rows) * (rows.shape[1] / 4) ** 2
-        return layer(rows.mean(dim=1))
-
-    dataset = [(torch.ones(length, 16), torch.ones(1)) for length in lengths + [4] * 10]
-    ledger_indexes = [0] * len(lengths) + [*range(1, 11)]
-    model = Composite(advance_clock, nn.Linear(16, 1))
-    monkeypatch.setattr(timeit, "repeat", lambda *_, **__: [0.03])
-    options = {"vectorize": False, "window_seconds": 100, "example_item": dataset[-1]}
-    trainer = LocalTrainer(model, dataset, ledger_indexes, nn.MSELoss(), **options)
-    monkeypatch.setattr(_time_limit, "time", clock)
-    clock.seconds = 0
-    assert trainer.run_round([0]).any() == ("TimeoutError" not in expected_message)
-    assert clock.seconds <= 10
-    assert expected_message in caplog.text
-    assert bool(caplog.text) == bool(expected_message)
 
 
 def test_measure_round_counts_invalid_patients():
@@ -535,71 +480,27 @@ def test_checkpointed_fused_layer_matches_plain_loop(is_recurrent):
     check_against_loop(model, TensorDataset(*torch.randn(2, 6, 5, 4)), np.arange(6) % 3, nn.MSELoss())
 
 
+def compute_masked_attention(layers, rows):
+    heads = layers[0](rows).view(-1, 5, 2, 2).transpose(1, 2)
+    return functional.scaled_dot_product_attention(heads, heads, heads, torch.full((5, 5), -1e9)).transpose(1, 2)
+
+
+def compute_masked_encoding(layers, rows):
+    return layers[1](rows, src_key_padding_mask=torch.full((len(rows), 5), -1e9))
+
+
 @pytest.mark.parametrize("vectorize", [True, False])
-@pytest.mark.parametrize(
-    ("sampling_rate", "seconds_per_read", "expected_row_count"),
-    [
-        (1, 8, 8),
-        (1, 14.5, 5),
-        # With a secret sample, the round's margin covers the variance of the reads only up to 1.5% of the window.
-        (0.5, 8, 2),
-        pytest.param(
-            0.5,
-            4,
-            8,
-            marks=pytest.mark.xfail(
-                reason="longer reads could make a charged round late", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
-def test_reading_and_computing_share_a_tenth_of_the_window(
-    sampling_rate, seconds_per_read, expected_row_count, vectorize
-):
-    clock, model, rows = Clock(), nn.Linear(8, 1), TensorDataset(torch.randn(8, 8), torch.ones(8, 1))
-
-    class RemoteDataset(Dataset):
-        def __getitem__(self, index):
-            clock.seconds += seconds_per_read
-            return rows[index]
-
-    options = {"example_item": EXAMPLE_ITEM, "window_seconds": 1000, "vectorize": vectorize}
-    options |= {"sampling_rate": sampling_rate, "load_seconds_per_patient": 0}
-    trainer, limit_type = (
-        LocalTrainer(model, RemoteDataset(), [0] * 8, nn.MSELoss(), **options),
-        _time_limit.PatientLimit,
-    )
-    with (
-        patch.object(_rows, "time", clock),
-        patch.object(_engine, "time", clock),
-        patch.object(limit_type, "run_patient", autospec=True, side_effect=limit_type.run_patient) as run_patient,
-    ):
-        actual = trainer.run_round()
-    expected = sum_clipped_gradients(model, compute_losses(model, rows, [0] * expected_row_count, nn.MSELoss()))
-    assert compute_relative_error(actual, expected) < 1e-5
-    assert run_patient.called or vectorize
-    assert clock.seconds + sum(call.args[0].compute_seconds for call in run_patient.call_args_list) < 100.001
-
-
-@pytest.mark.parametrize(
-    "backend",
-    [
-        SDPBackend.MATH,
-        pytest.param(
-            SDPBackend.FLASH_ATTENTION,
-            marks=pytest.mark.xfail(reason="the kernel's gradient is wrong", raises=AssertionError, strict=True),
-        ),
-    ],
-)
-def test_attention_whose_keys_all_have_a_finite_mask_matches_plain_loop(backend):
-    def compute_attention(layer, rows):
-        return functional.scaled_dot_product_attention(*[layer(rows)] * 3, torch.full((5, 5), -1e9))
-
-    model, dataset = Composite(compute_attention, nn.Linear(4, 4)), TensorDataset(*torch.randn(2, 6, 1, 5, 4))
-    actual = LocalTrainer(model, dataset, range(6), nn.MSELoss(), clip_norm=100).run_round()
-    with sdpa_kernel(backend):
+@pytest.mark.parametrize("compute_outputs", [compute_masked_attention, compute_masked_encoding])
+def test_attention_whose_keys_all_have_a_finite_mask_has_the_exact_gradient(compute_outputs, vectorize):
+    """PyTorch's fused kernel has a wrong one, so the reference uses its formula."""
+    layers = nn.ModuleList([nn.Linear(4, 4), nn.TransformerEncoderLayer(4, 2, 8, 0.0, batch_first=True)])
+    model = Composite(lambda layers, rows: compute_outputs(layers, rows).reshape(-1, 5, 4), layers)
+    dataset = TensorDataset(*torch.randn(2, 6, 5, 4))
+    trainer = LocalTrainer(model, dataset, range(6), nn.MSELoss(), clip_norm=100, vectorize=vectorize)
+    with sdpa_kernel(SDPBackend.MATH):
         expected = sum_clipped_gradients(model, compute_losses(model, dataset, range(6), nn.MSELoss()), 100)
-    assert compute_relative_error(actual, expected) < 1e-5
+    assert trainer.is_batched.all() == vectorize
+    assert compute_relative_error(trainer.run_round(), expected) < 1e-5
 
 
 def view_attention_heads(layer, rows):

@@ -15,14 +15,15 @@ import torch
 from sklearn.metrics import roc_auc_score
 from torch import nn
 from torch.nn.utils import parameters_to_vector
-from torch.utils.data import Dataset, TensorDataset
+from torch.utils.data import TensorDataset
 
 import pomona
 from dev_cluster import HOSPITAL_COUNT, DevCluster, generate_tokens, run_pomona, wait_until
 from local_round import compute_losses, sum_clipped_gradients
 from model_cases import DETERMINISTIC_CASES
 from pomona._clipping import CLIP_FRACTION
-from pomona.torch import get_trainable_parameters, load_weights, train_model
+from pomona._session import Session
+from pomona.torch import Metrics, get_trainable_parameters, load_weights, train_model, train_study
 
 # With these, a round subtracts its noised sum from the weights, and waits for all four hospitals.
 SETTINGS = {
@@ -71,18 +72,6 @@ def list_attempts(cluster: DevCluster, study: str) -> list[Any]:
     return [event for event in map(json.loads, lines.splitlines()) if event["event"] == "attempt"]
 
 
-class RecordingDataset(Dataset[Any]):
-    def __init__(self, inputs: torch.Tensor, targets: torch.Tensor) -> None:
-        self.inputs, self.targets, self.read_indexes = inputs, targets, []
-
-    def __len__(self) -> int:
-        return len(self.inputs)
-
-    def __getitem__(self, index: int) -> Any:
-        self.read_indexes.append(index)
-        return self.inputs[index], self.targets[index]
-
-
 def compute_clipped_gradient(model: nn.Module, loss: torch.Tensor, clip_norm: float) -> torch.Tensor:
     gradient = parameters_to_vector(torch.autograd.grad(loss, list(model.parameters()))).double()
     if not gradient.isfinite().all():
@@ -95,7 +84,15 @@ def download_step(cluster: DevCluster, study: str, initial_model: nn.Module) -> 
     return torch.cat([(value - released[name]).flatten() for name, value in initial_model.state_dict().items()])
 
 
-def test_released_update_matches_single_process_computation(cluster: DevCluster) -> None:
+def test_released_update_matches_single_process_computation(
+    cluster: DevCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def run_recorded_round(session: Session, engine: Any, current: pomona.Round) -> None:
+        trained_rows[session._study._socket_path] = [row for item in current.patients for row in item.row_indexes]
+        run_round(session, engine, current)
+
+    trained_rows, run_round = {}, Session._run_round
+    monkeypatch.setattr(Session, "_run_round", run_recorded_round)
     torch.manual_seed(0)
     generator, loss_function, clip_norm = np.random.default_rng(0), nn.BCEWithLogitsLoss(), 1.3
     model = nn.Sequential(nn.Linear(128, 256), nn.ReLU(), nn.Linear(256, 256), nn.ReLU(), nn.Linear(256, 1))
@@ -106,22 +103,23 @@ def test_released_update_matches_single_process_computation(cluster: DevCluster)
         drawn = generator.choice(patient_tokens, 800).tolist()
         tokens.append([token.upper() if row % 2 else token for row, token in enumerate(drawn)])
         cluster.enroll_patients(hospital, drawn, "large")
-        datasets.append(RecordingDataset(torch.randn(800, 128), (torch.rand(800, 1) < 0.9).float()))
-        datasets[-1].inputs[:5, 0] = torch.nan
+        datasets.append(TensorDataset(torch.randn(800, 128), (torch.rand(800, 1) < 0.9).float()))
+        datasets[-1].tensors[0][:5, 0] = torch.nan
 
     def train_hospital(hospital: int) -> pomona.StudyResult:
-        arguments = copy.deepcopy(model), datasets[hospital], tokens[hospital], loss_function
+        arguments = copy.deepcopy(model), list(datasets[hospital]), tokens[hospital], loss_function
         socket_path = cluster.get_socket_path(hospital)
-        options = {"vectorize": hospital % 2 == 0, "example_item": (torch.zeros(128), torch.zeros(1))}
+        options = {"vectorize": hospital % 2 == 0, "training_seconds": 8}
         return train_model("large-model", *arguments, **options, socket_path=socket_path)
 
     assert run_hospitals(train_hospital) == [pomona.StudyResult("study_ended", 1)] * HOSPITAL_COUNT
 
     gradients_by_token = {}
-    for dataset, row_tokens in zip(datasets, np.char.lower(tokens), strict=True):
-        for token in set(row_tokens[dataset.read_indexes]):
+    for hospital, (dataset, row_tokens) in enumerate(zip(datasets, np.char.lower(tokens), strict=True)):
+        for token in set(row_tokens[trained_rows[str(cluster.get_socket_path(hospital))]]):
             assert token not in gradients_by_token, "two hospitals trained on one patient"
-            loss = loss_function(model(dataset.inputs[row_tokens == token]), dataset.targets[row_tokens == token])
+            inputs, targets = dataset[row_tokens == token]
+            loss = loss_function(model(inputs), targets)
             gradients_by_token[token] = compute_clipped_gradient(model, loss, clip_norm)
     assert set(gradients_by_token) == set(np.char.lower(tokens).flat)
     expected = sum(gradients_by_token.values())
@@ -231,7 +229,7 @@ def test_model_state_does_not_pass_between_patients(cluster: DevCluster) -> None
     def train_hospital(hospital: int) -> None:
         dataset, model = TensorDataset(torch.ones(100, 1000), torch.zeros(100, 1000)), StatefulModel()
         arguments = model, dataset, tokens[hospital], nn.L1Loss(reduction="none")
-        options = {"vectorize": hospital % 2 == 0, "max_batch_row_count": 32}
+        options = {"vectorize": hospital % 2 == 0}
         train_model("stateful", *arguments, **options, socket_path=cluster.get_socket_path(hospital))
         assert model.call_count == 0
 
@@ -292,22 +290,112 @@ def count_used_rounds(cluster: DevCluster, study: str) -> int:
     return next(record["used_round_count"] for record in approvals if record["study"] == study)
 
 
-class SlowModel(nn.Linear):
-    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        time.sleep(0.02)
-        return super().forward(inputs)
-
-
-def test_trainer_that_would_be_late_does_not_join(cluster: DevCluster, caplog: pytest.LogCaptureFixture) -> None:
-    model, tokens = SlowModel(3, 1), generate_tokens(1000)
-    cluster.enroll_patients(0, tokens, "large")
-    settings = {"sampling_rate": 0.5, "join_timeout": "2s", "upload_timeout": "10s"}
+def test_trainer_that_is_too_slow_drops_out_uncharged(cluster: DevCluster, caplog: pytest.LogCaptureFixture) -> None:
+    model, tokens = nn.Linear(3, 1), enroll_new_patients(cluster, 200)
+    settings = {"sampling_rate": 0.5, "join_timeout": "8s", "upload_timeout": "16s"}
     cluster.create_study("slow", get_trainable_parameters(model), {**SETTINGS, **settings})
-    arguments = model, TensorDataset(torch.zeros(1000, 3), torch.zeros(1000, 1)), tokens, nn.MSELoss()
-    with caplog.at_level("INFO", "pomona"), pytest.raises(pomona.AgentError, match="upload_timeout"):
-        train_model("slow", *arguments, vectorize=False, socket_path=cluster.get_socket_path(0))
-    assert float(re.search(r"round with 617 patients will take about (\S+) s", caplog.text)[1]) >= 617 * 0.02
-    assert count_used_rounds(cluster, "slow") == 0
+
+    def train_hospital(hospital: int) -> pomona.StudyResult:
+        def compute_loss(model: nn.Module, inputs: torch.Tensor) -> torch.Tensor:
+            time.sleep(0.05 if hospital == 0 else 0)
+            return model(inputs)
+
+        patients, options = dict.fromkeys(tokens[hospital], torch.ones(3)), {"vectorize": hospital > 0}
+        options |= {"training_seconds": 2, "socket_path": cluster.get_socket_path(hospital)}
+        return train_study("slow", model, patients, compute_loss, examples=[torch.ones(3)], **options)
+
+    assert [result.submitted_attempt_count for result in run_hospitals(train_hospital)] == [0, 1, 1, 1]
+    assert 0 < int(re.search(r"finished (\d+) of 200 patients", caplog.text)[1]) < 200
+    spends = [cluster.run_command("admin", "budget", "show", tokens[index][0])["committed"] for index in (0, 1)]
+    assert spends[0] == 0 < spends[1]
+
+
+@pytest.mark.parametrize("skip_unsampled", [False, True])
+def test_sampling_coins_weight_the_sum(cluster: DevCluster, skip_unsampled: bool, tmp_path: Any) -> None:
+    model, tokens, name = nn.Linear(1, 1), enroll_new_patients(cluster, 200), f"coins-{skip_unsampled}".lower()
+    cluster.create_study(name, get_trainable_parameters(model), {**SETTINGS, "sampling_rate": 0.25})
+
+    def compute_loss(model: nn.Module, token: str) -> torch.Tensor:
+        (tmp_path / token).touch()
+        return model.bias / 2
+
+    def train_hospital(hospital: int) -> None:
+        patients, socket_path = {token: token for token in tokens[hospital]}, cluster.get_socket_path(hospital)
+        options = {"training_seconds": 4, "skip_unsampled": skip_unsampled, "socket_path": socket_path}
+        train_study(name, model, patients, compute_loss, examples=["example"], **options)
+
+    run_hospitals(train_hospital)
+    sampled_count, computed_count = 2 * download_step(cluster, name, model)[1].item(), len([*tmp_path.iterdir()]) - 1
+    assert sampled_count == pytest.approx(200, abs=75)  # That is six standard deviations.
+    assert computed_count == (pytest.approx(sampled_count, abs=2 * NOISE_BOUND) if skip_unsampled else 800)
+
+
+def test_patient_who_blocks_counts_as_zero_and_costs_no_other(cluster: DevCluster) -> None:
+    model, tokens = nn.Linear(1, 1), enroll_new_patients(cluster, 20)
+    cluster.create_study("blocked", get_trainable_parameters(model), {**SETTINGS, "round_count": 2})
+
+    def compute_loss(model: nn.Module, is_blocking: bool) -> torch.Tensor:
+        time.sleep(3600 * is_blocking)
+        return model.bias / 2
+
+    def train_hospital(hospital: int) -> None:
+        patients = {token: token == tokens[0][3] for token in tokens[hospital]}
+        options = {"training_seconds": 3, "socket_path": cluster.get_socket_path(hospital)}
+        train_study("blocked", model, patients, compute_loss, examples=[False], **options)
+
+    run_hospitals(train_hospital)
+    assert [event["charged_count"] for event in list_attempts(cluster, "blocked")] == [80, 80]
+    assert download_step(cluster, "blocked", model)[1].item() == pytest.approx(79, abs=1.5 * NOISE_BOUND)
+
+
+def test_train_study_evaluates_groups_and_the_clipped_fraction(cluster: DevCluster) -> None:
+    nn.init.ones_((model := nn.Linear(1, 1, bias=False)).weight)
+    tokens = enroll_new_patients(cluster, 200)
+    settings = {"evaluation.interval": 1, "evaluation.noise_multiplier": 0.03, "evaluation.group_by.sex": ["F", "M"]}
+    cluster.create_study("groups", get_trainable_parameters(model), {**SETTINGS, **settings})
+
+    def compute_loss(model: nn.Module, patient: Any) -> torch.Tensor:
+        return nn.functional.binary_cross_entropy_with_logits(model(patient["x"]), patient["y"])
+
+    def compute_metrics(model: nn.Module, patient: Any) -> Metrics:
+        return Metrics(compute_loss(model, patient), model(patient["x"]).sigmoid(), patient["y"])
+
+    # One patient in four is a man. The model is wrong only for the men, whose gradients are clipped.
+    records = [{"x": torch.tensor([3.0]), "y": torch.tensor([float(index % 4 > 0)])} for index in range(200)]
+
+    def train_hospital(hospital: int, **changes: Any) -> None:
+        patients = dict(zip(tokens[hospital], records, strict=True))
+        groups = {token: {"sex": "F" if patient["y"] else "M"} for token, patient in patients.items()}
+        options = {
+            "metrics": compute_metrics,
+            "groups": groups,
+            "vectorize": hospital % 2 == 0,
+            "examples": records[:1],
+        }
+        options |= {"patients": patients, "socket_path": cluster.get_socket_path(hospital)}
+        train_study("groups", model, compute_loss=compute_loss, **options | changes)
+
+    token = tokens[0][0]
+    for changes, error_type, message in [
+        ({"metrics": None}, ValueError, "evaluation.task binary: pass metrics"),
+        ({"groups": None}, ValueError, "evaluated by 'sex', but groups gives no patient"),
+        ({"groups": {token: {"sex": "f"}}}, ValueError, "evaluated by 'sex'"),
+        ({"examples": []}, ValueError, "expected a list of fictitious patients"),
+        ({"examples": records[0]}, ValueError, "examples is a dict"),
+        ({"patients": records}, TypeError, "patients is a list, expected a mapping"),
+        ({"patients": {token: records[0], token.upper(): records[1]}}, ValueError, "two spellings of one token"),
+        ({"training_seconds": -1}, ValueError, "training_seconds is -1"),
+    ]:
+        with pytest.raises(error_type, match=message) as raised:
+            train_hospital(0, **changes)
+        assert token not in str(raised.value).lower()
+    assert count_used_rounds(cluster, "groups") == 0
+    run_hospitals(train_hospital)
+    groups = cluster.run_command("researcher", "study", "results", "groups")["groups"]
+    figures = {group.get("value"): {name: item["value"] for name, item in group["figures"].items()} for group in groups}
+    assert figures[None]["clipped_fraction"] == pytest.approx(0.25, abs=0.02)
+    assert figures[None]["loss"] == pytest.approx(0.75 * 0.0486 + 0.25 * 3.0486, abs=0.05)
+    assert [figures[value]["accuracy"] for value in (None, "F", "M")] == pytest.approx([0.75, 1, 0], abs=0.02)
 
 
 def test_trainer_is_told_that_every_patient_is_denied(cluster: DevCluster, caplog: pytest.LogCaptureFixture) -> None:
@@ -390,7 +478,7 @@ def test_invalid_arguments_are_refused_before_joining(cluster: DevCluster) -> No
         ({"model": nn.Sequential(nn.Linear(3, 1))}, ValueError, "prefix '0': unwrap the model"),
         ({"model": nn.Bilinear(3, 3, 1, bias=False)}, ValueError, "'bias' is missing"),
         ({"dataset": TensorDataset(torch.ones(2, 5), torch.ones(2, 1))}, ValueError, "shapes cannot be multiplied"),
-        ({"dataset": list(dataset)}, ValueError, "not a TensorDataset, .* example_item"),
+        ({"dataset": [("text", 1)] * 2}, TypeError, "must be a pair"),
         ({"study_name": "other"}, pomona.NotApprovedError, "pomona agent approve"),
         ({"tokens": tokens[:1]}, ValueError, "tokens has 1 values"),
         ({"tokens": set(tokens)}, TypeError, "tokens is a set, expected a sequence"),

@@ -81,7 +81,7 @@ def test_tutorials(environment: dict[str, str], work_directory: Path) -> None:
     output = run_script(build_tutorial_script(), work_directory, environment)
     assert "end_reason='study_ended'" in output
     assert re.search(r"\ndiagnosis +false +12/12 ", output), output
-    accuracy, auroc = re.search(r"round 12/12 .* accuracy (\S+) ± \S+, AUROC (\S+)", output).groups()
+    accuracy, auroc = re.search(r"round 12/12 .* accuracy ([0-9.]+) .*?AUROC ([0-9.]+)", output).groups()
     assert float(accuracy) > 0.72
     assert float(auroc) > 0.75
     low_risk, high_risk = map(float, re.findall(r"^risk (\S+)$", output, re.MULTILINE))

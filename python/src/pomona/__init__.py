@@ -1,6 +1,6 @@
 """Take part in a Pomona study through the hospital's agent.
 
-`pomona.torch.train_model` is the usual entry point. `open_study` is the loop for any other framework.
+`pomona.torch.train_study` is the usual entry point. `open_study` is the loop for any other framework.
 """
 
 from pomona._connection import AgentError, AgentUnavailableError, NotApprovedError

@@ -1,15 +1,14 @@
-"""The operations that may run in a batch, with the arguments that each may have and its effect on rows.
+"""The operations that may run in a batch, with the arguments that each may have.
 
-An operation qualifies if vmap or a handler in `_layers.py` computes the same values and gradients as a plain call for
-any input, if no value of one slot selects the formula for another, and if it raises for no value. The handlers report
-the exceptions to that last condition for each slot. tests/test_allowlist.py checks every entry.
+An operation qualifies if vmap or a handler in `_vectorized.py` computes the same values and gradients as a plain call
+for any input, if no value of one slot selects the formula for another, and if it raises for no value. The handlers
+report the exceptions to that last condition for each slot. tests/test_allowlist.py checks every entry.
 
 A binder takes the function, its result and its arguments, and returns the equivalent call for a batch. It raises
 TypeError or VectorizationError for arguments that are not allowed.
 """
 
-from collections.abc import Callable, Iterable, Sequence
-from enum import Enum, auto
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -22,30 +21,10 @@ class VectorizationError(Exception):
     """The model must run one patient at a time."""
 
 
-class RowRule(Enum):
-    """How an operation treats a dimension of its operands that runs over a patient's rows."""
-
-    # It computes each index of that dimension separately, and any operands may have one.
-    SEPARATE = auto()
-    # The same, if only the first operand has one, or if every operand has one.
-    FIRST_OPERAND = auto()
-    EVERY_OPERAND = auto()
-    # It keeps the row-major order of the values.
-    RESHAPE = auto()
-    # Like SEPARATE, but a size argument may also create that dimension, with the same values for each row.
-    BROADCAST = auto()
-    # Like SEPARATE, but it may repeat each index of that dimension.
-    INTERLEAVE = auto()
-    COMBINE = auto()
-
-
 class Call(NamedTuple):
     function: Callable[..., Any]
     arguments: tuple[Any, ...]
     keywords: dict[str, Any]
-    row_rule: RowRule = RowRule.SEPARATE
-    # The dimensions, counted from the end, along which it combines, selects or reorders values.
-    combined_dimensions: tuple[int, ...] = ()
 
 
 def _require_condition(is_allowed: object, description: str) -> None:
@@ -53,13 +32,7 @@ def _require_condition(is_allowed: object, description: str) -> None:
         raise VectorizationError(description)
 
 
-def _count_from_end(tensor: Tensor, dimensions: int | Iterable[int]) -> tuple[int, ...]:
-    rank = max(tensor.ndim, 1)
-    return tuple(item % rank - rank for item in ([dimensions] if isinstance(dimensions, int) else dimensions))
-
-
-def _bind_separate(function: Any, _: Any, /, *arguments: Any, **keywords: Any) -> Call:
-    """Elementwise operations, permutations, and reductions, after which a reduced row dimension is absent."""
+def _bind_unchanged(function: Any, _: Any, /, *arguments: Any, **keywords: Any) -> Call:
     return Call(function, arguments, keywords)
 
 
@@ -97,27 +70,26 @@ def _bind_conversion(_: Any, result: Tensor, /, input: Tensor, *__: Any, **___: 
 
 def _bind_reshape(_: Any, result: Tensor, /, input: Tensor, *arguments: Any, **keywords: Any) -> Call:
     _require_condition(result.dtype == input.dtype, "a dtype")
-    return Call(Tensor.reshape, (input, result.shape), {}, RowRule.RESHAPE)
+    return Call(Tensor.reshape, (input, result.shape), {})
 
 
 def _bind_expansion(_: Any, result: Tensor, /, input: Tensor, *__: Any, **___: Any) -> Call:
-    return Call(Tensor.expand, (input, result.shape), {}, RowRule.BROADCAST)
+    return Call(Tensor.expand, (input, result.shape), {})
 
 
-def _bind_repetition(function: Any, result: Tensor, /, input: Tensor, *counts: Any) -> Call:
+def _bind_repetition(function: Any, _: Any, /, input: Tensor, *counts: Any) -> Call:
     sizes = torch.Size(counts[0] if isinstance(counts[0], Sequence) else counts)
-    dimensions = tuple(index - len(sizes) for index, count in enumerate(sizes) if count != 1)
-    return Call(function, (input, sizes), {}, RowRule.BROADCAST, dimensions)
+    return Call(function, (input, sizes), {})
 
 
 def _bind_interleaving(function: Any, _: Any, /, input: Tensor, repeats: Any, dim: int) -> Call:
     _require_condition(isinstance(repeats, int) and dim is not None, "a tensor as repeats, or no dim")
-    return Call(function, (input, repeats, dim), {}, RowRule.INTERLEAVE)
+    return Call(function, (input, repeats, dim), {})
 
 
 def _bind_filling(_: Any, result: Tensor, /, *__: Any, **___: Any) -> Call:
     _require_condition(not result.requires_grad, "requires_grad")
-    return Call(torch.full, (result.shape, result.flatten()[0].item()), {"dtype": result.dtype}, RowRule.BROADCAST)
+    return Call(torch.full, (result.shape, result.flatten()[0].item()), {"dtype": result.dtype})
 
 
 def _bind_creation(function: Any, result: Tensor, /, *arguments: Any, **keywords: Any) -> Call:
@@ -130,58 +102,31 @@ def _bind_indexing(function: Any, _: Any, /, input: Tensor, index: Any) -> Call:
     entries = index if isinstance(index, tuple) else (index,)
     is_basic = all(item is None or item is ... or type(item) in (int, slice) for item in entries)
     _require_condition(is_basic, "a tensor or a list as index")
-    selectors = [item for item in entries if item is not None]
-    boundary = selectors.index(...) if ... in selectors else len(selectors)
-    dimensions = tuple(
-        position - (input.ndim if position < boundary else len(selectors))
-        for position, item in enumerate(selectors)
-        if item is not ... and item != slice(None)
-    )
-    return Call(function, (input, index), {}, RowRule.SEPARATE, dimensions)
+    return Call(function, (input, index), {})
 
 
 def _bind_along(position: int, default: Any, function: Any, _: Any, /, *arguments: Any, **keywords: Any) -> Call:
     """An operation along the dimension `dim`, which is the argument at `position`."""
     dimension = arguments[position] if len(arguments) > position else keywords.get("dim", default)
     _require_condition(dimension is not None and "axis" not in keywords, "no dim")
-    operand = arguments[0] if isinstance(arguments[0], Tensor) else max(arguments[0], key=Tensor.dim)
-    return Call(function, arguments, keywords, RowRule.SEPARATE, _count_from_end(operand, dimension))
-
-
-def _bind_flip(function: Any, _: Any, /, input: Tensor, *dimensions: Any, dims: Any = None) -> Call:
-    dims = dims if dims is not None else dimensions[0] if isinstance(dimensions[0], Sequence) else dimensions
-    return Call(function, (input, tuple(dims)), {}, RowRule.SEPARATE, _count_from_end(input, dims))
+    return Call(function, arguments, keywords)
 
 
 def _bind_gather(_: Any, __: Any, /, input: Tensor, dim: int, index: Tensor) -> Call:
     sizes = [size for position, size in enumerate(input.shape) if position != dim % input.ndim]
     index_sizes = [size for position, size in enumerate(index.shape) if position != dim % input.ndim]
     _require_condition(sizes == index_sizes, "an index that is smaller than the input")
-    return Call(torch.gather, (input, dim, index), {}, RowRule.EVERY_OPERAND, _count_from_end(input, dim))
+    return Call(torch.gather, (input, dim, index), {})
 
 
 def _bind_einsum(function: Any, _: Any, /, equation: str, *operands: Any) -> Call:
     operands = tuple(operands[0]) if isinstance(operands[0], Sequence) else operands
     _require_condition(isinstance(equation, str) and "->" in equation and "." not in equation, "an implicit equation")
-    inputs, _, output = equation.replace(" ", "").partition("->")
-    terms = inputs.split(",")
-    sizes = {
-        pair for term, operand in zip(terms, operands, strict=True) for pair in zip(term, operand.shape, strict=True)
-    }
-    # Otherwise one operand could be summed over the rows while the other keeps them.
-    is_product = len(terms) == 2 and all(letter in output for letter in set(terms[0]) ^ set(terms[1]))
-    is_separate = is_product and len(sizes) == len(dict(sizes)) and all(len(set(term)) == len(term) for term in terms)
-    return Call(function, (equation, *operands), {}, RowRule.SEPARATE if is_separate else RowRule.COMBINE)
-
-
-def _bind_trailing(count: int, function: Any, _: Any, /, input: Tensor, *arguments: Any, **keywords: Any) -> Call:
-    """An operation on the last `count` dimensions or, if `count` is negative, on all but the first `-count`."""
-    dimensions = tuple(range(-(count if count >= 0 else input.ndim + count), 0))
-    return Call(function, (input, *arguments), keywords, RowRule.FIRST_OPERAND, dimensions)
+    return Call(function, (equation, *operands), {})
 
 
 def _bind_bilinear(function: Any, _: Any, /, input1: Tensor, input2: Tensor, weight: Tensor, bias: Any = None) -> Call:
-    return Call(_compute_bilinear, (input1, input2, weight, bias), {}, RowRule.SEPARATE, (-1,))
+    return Call(_compute_bilinear, (input1, input2, weight, bias), {})
 
 
 def _compute_bilinear(left: Tensor, right: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
@@ -189,28 +134,20 @@ def _compute_bilinear(left: Tensor, right: Tensor, weight: Tensor, bias: Tensor 
     return outputs if bias is None else outputs + bias
 
 
-def _bind_layer_norm(function: Any, result: Any, /, input: Tensor, shape: Any, **keywords: Any) -> Call:
-    return _bind_trailing(len(shape), function, result, input, tuple(shape), **keywords)
-
-
-def _bind_batch_norm(function: Any, result: Any, /, *arguments: Any, **keywords: Any) -> Call:
+def _bind_batch_norm(function: Any, _: Any, /, *arguments: Any, **keywords: Any) -> Call:
     _require_condition(keywords["training"] is False, "training")
-    return _bind_trailing(-1, function, result, *arguments, **keywords)
+    return Call(function, arguments, keywords)
 
 
-def _bind_instance_norm(function: Any, result: Any, /, input: Tensor, **keywords: Any) -> Call:
+def _bind_instance_norm(function: Any, _: Any, /, input: Tensor, **keywords: Any) -> Call:
     _require_condition(keywords["running_mean"] is None and keywords["running_var"] is None, "running statistics")
-    return _bind_trailing(-1, function, result, input, **keywords)
-
-
-def _bind_padding(function: Any, result: Any, /, input: Tensor, pad: Sequence[int], **keywords: Any) -> Call:
-    return _bind_trailing(len(pad) // 2, function, result, input, pad, **keywords)
+    return Call(function, (input,), keywords)
 
 
 def _bind_embedding(function: Any, _: Any, /, input: Tensor, weight: Tensor, **options: Any) -> Call:
     is_plain = options["max_norm"] is None and not options["scale_grad_by_freq"]
     _require_condition(is_plain, "max_norm or scale_grad_by_freq")
-    return Call(function, (input, weight, options["padding_idx"]), {}, RowRule.FIRST_OPERAND)
+    return Call(function, (input, weight, options["padding_idx"]), {})
 
 
 def _bind_one_hot(function: Any, _: Any, /, tensor: Tensor, num_classes: int) -> Call:
@@ -222,28 +159,26 @@ def _bind_dropout(spatial_rank: int, _: Any, __: Any, /, input: Tensor, p: float
     if not training or p == 0:
         return Call(Tensor.to, (input, input.dtype), {})
     _require_condition(not spatial_rank or input.ndim == spatial_rank + 2, "an input without a batch dimension")
-    # All rows share the mask of an operand without rows, such as a weight.
-    return Call(functional.dropout, (input, p, spatial_rank), {}, RowRule.EVERY_OPERAND, tuple(range(-spatial_rank, 0)))
-
-
-def _bind_weight_norm(function: Any, _: Any, /, direction: Tensor, magnitude: Tensor, dim: int) -> Call:
-    return Call(function, (direction, magnitude, dim), {}, RowRule.COMBINE)
+    return Call(functional.dropout, (input, p, spatial_rank), {})
 
 
 def _bind_loss(function: Any, _: Any, /, input: Tensor, target: Tensor, **options: Any) -> Call:
     is_deprecated = options.pop("size_average", None) is not None or options.pop("reduce", None) is not None
     _require_condition(not is_deprecated, "size_average or reduce")
-    return Call(function, (input, target), options, RowRule.COMBINE)
+    return Call(function, (input, target), options)
 
 
 _BINDERS: dict[Any, str] = {
-    _bind_separate: """
+    _bind_unchanged: """
         abs add sub rsub __rsub__ mul __rdiv__ neg pow __pow__ __rpow__ square sqrt rsqrt reciprocal exp expm1 log log1p
         sin cos tanh sigmoid erf sign floor ceil round clamp clip clamp_min clamp_max maximum minimum nan_to_num detach
         isnan isinf isfinite __invert__ __and__ __or__ logical_not
         relu relu6 leaky_relu elu selu celu gelu silu mish softplus softsign logsigmoid hardtanh hardsigmoid hardswish
         transpose swapaxes permute movedim t T mT matmul __matmul__ mm bmm baddbmm stack
         sum mean amax amin argmax argmin any all var std logsumexp
+        linear conv1d conv2d conv3d conv_transpose1d conv_transpose2d prelu group_norm layer_norm rms_norm _weight_norm
+        max_pool1d avg_pool1d adaptive_avg_pool1d adaptive_max_pool1d max_pool2d avg_pool2d adaptive_avg_pool2d
+        adaptive_max_pool2d max_pool3d avg_pool3d adaptive_avg_pool3d triu tril flip pad interpolate
     """,
     _bind_division: "div true_divide floor_divide __floordiv__ remainder",
     _bind_comparison: "eq ne lt le gt ge __eq__ logical_and logical_or",
@@ -262,22 +197,11 @@ _BINDERS: dict[Any, str] = {
     partial(_bind_along, 1, 0): "cat concat unbind",
     partial(_bind_along, 2, 0): "chunk split",
     partial(_bind_along, 2, 1): "normalize",
-    _bind_flip: "flip",
     _bind_gather: "gather",
     _bind_einsum: "einsum",
-    partial(_bind_trailing, 1): "linear max_pool1d avg_pool1d adaptive_avg_pool1d adaptive_max_pool1d",
-    partial(_bind_trailing, 2): """
-        triu tril conv1d conv_transpose1d max_pool2d avg_pool2d adaptive_avg_pool2d adaptive_max_pool2d
-    """,
-    partial(_bind_trailing, 3): "conv2d conv_transpose2d max_pool3d avg_pool3d adaptive_avg_pool3d",
-    partial(_bind_trailing, 4): "conv3d",
-    partial(_bind_trailing, -1): "prelu group_norm interpolate",
     _bind_bilinear: "bilinear",
-    _bind_layer_norm: "layer_norm rms_norm",
     _bind_batch_norm: "batch_norm",
     _bind_instance_norm: "instance_norm",
-    _bind_weight_norm: "_weight_norm",
-    _bind_padding: "pad",
     _bind_embedding: "embedding",
     _bind_one_hot: "one_hot",
     partial(_bind_dropout, 0): "dropout",
@@ -340,7 +264,7 @@ METADATA_FUNCTIONS = {
     *(Tensor.size, Tensor.dim, Tensor.numel, Tensor.__len__, Tensor.is_floating_point, Tensor.is_contiguous),
     *(torch.numel, torch.is_floating_point, torch._C._set_grad_enabled),
 }
-# These pass values to Python, which is allowed for a tensor that depends on no row and no trainable parameter.
+# These pass values to Python, which is allowed for a tensor that depends on no record and no trainable parameter.
 READING_FUNCTIONS = {Tensor.item, Tensor.tolist, Tensor.__bool__, Tensor.__int__, Tensor.__float__}
 # These raise for some values, in which case the patient counts as zero.
 PARTIAL_FUNCTIONS = {

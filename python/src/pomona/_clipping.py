@@ -72,21 +72,8 @@ class SparseGradient(NamedTuple):
     indexes: torch.Tensor
 
 
-# One parameter's gradient for each slot of a batch. None is zero.
+# One parameter's gradient for each slot of a batch. A slot holds one patient. None is zero.
 Gradient = torch.Tensor | FactoredGradient | DeferredGradient | SparseGradient | None
-
-
-class Segment(NamedTuple):
-    """Consecutive patients of a batch, each of whom occupies `slot_count` consecutive slots."""
-
-    first_slot: int
-    patient_count: int
-    slot_count: int
-
-    def select_slots(self, tensor: torch.Tensor) -> torch.Tensor:
-        """Return the segment's part of `tensor`, with the first dimension split into (patient, slot)."""
-        part = tensor[self.first_slot : self.first_slot + self.patient_count * self.slot_count]
-        return part.view(self.patient_count, self.slot_count, *tensor.shape[1:])
 
 
 def get_max_factored_row_count(width: int) -> int:
@@ -100,21 +87,9 @@ def _add_product(total: torch.Tensor, product: torch.Tensor) -> None:
 
 
 class _StoredTerm:
-    def __init__(
-        self,
-        totals: Sequence[torch.Tensor],
-        gradients: Sequence[torch.Tensor],
-        owners: torch.Tensor,
-        patient_count: int,
-    ) -> None:
-        matrices = [gradient.reshape(len(gradient), -1) for gradient in gradients]
-        self._totals, self._matrix = (
-            totals,
-            (torch.cat(matrices, dim=1) if matrices[1:] else matrices[0])[: len(owners)],
-        )
-        if len(owners) > patient_count:
-            # index_add_ adds each patient's slots in their order, so the float32 result depends on no other patient.
-            self._matrix = torch.zeros(patient_count, self._matrix.shape[1]).index_add_(0, owners, self._matrix)
+    def __init__(self, totals: Sequence[torch.Tensor], gradients: Sequence[torch.Tensor], patient_count: int) -> None:
+        matrices = [gradient.reshape(len(gradient), -1)[:patient_count] for gradient in gradients]
+        self._totals, self._matrix = totals, torch.cat(matrices, dim=1) if matrices[1:] else matrices[0]
         self._block_size = max(_BLOCK_VALUE_COUNT // self._matrix.shape[1], 1)
 
     def _convert_blocks(self) -> Iterator[torch.Tensor]:
@@ -125,7 +100,8 @@ class _StoredTerm:
     def compute_squared_norms(self) -> torch.Tensor:
         return torch.cat([torch.linalg.vector_norm(block, dim=1) for block in self._convert_blocks()]).square()
 
-    def add_scaled(self, scales: torch.Tensor, has_non_finite: bool) -> None:
+    def add_scaled(self, scales: torch.Tensor, is_finite: torch.Tensor) -> None:
+        has_non_finite = not is_finite.all()
         vector = scales.new_zeros(self._matrix.shape[1])
         for block, block_scales in zip(self._convert_blocks(), torch.split(scales, self._block_size), strict=True):
             vector.addmv_((block.nan_to_num_(0, 0, 0) if has_non_finite else block).T, block_scales)
@@ -141,39 +117,30 @@ def _compute_row_norms(left: torch.Tensor, right: torch.Tensor) -> torch.Tensor:
 
 class _FactoredTerm:
     def __init__(
-        self,
-        total: torch.Tensor,
-        gradient: FactoredGradient,
-        buffers: FactoredGradient,
-        owners: torch.Tensor,
-        segments: Sequence[Segment],
+        self, total: torch.Tensor, gradient: FactoredGradient, buffers: Sequence[torch.Tensor], patient_count: int
     ) -> None:
+        """`buffers` receive the two factors and their product."""
         self._factors = [
-            buffer.resize_(len(owners), *factor.shape[1:]).copy_(factor[: len(owners)])
-            for buffer, factor in zip(buffers, gradient, strict=True)
+            buffer.resize_(patient_count, *factor.shape[1:]).copy_(factor[:patient_count])
+            for buffer, factor in zip(buffers, gradient, strict=False)
         ]
-        self._total, self._owners, self._segments = total, owners, segments
+        self._total, self._product = total, buffers[2]
         self._formed_patients: list[int] = []
 
     def estimate_squared_norms(self) -> torch.Tensor:
-        parts, floors = [], []
-        for segment in self._segments:
-            left, right = (segment.select_slots(factor).flatten(1, 2) for factor in self._factors)
-            if left.shape[1] == 1:
-                parts.append(_compute_row_norms(left, right)[:, 0].square())
-                floors.append(torch.zeros_like(parts[-1]))
-                continue
-            row_count, width = left.shape[1], left.shape[2] + right.shape[2]
-            if row_count * width <= left.shape[2] * right.shape[2]:
-                row_products = (left @ left.mT).mul_(right @ right.mT)
-                squares, row_norms = row_products.sum(dim=2).sum(dim=1), row_products.diagonal(dim1=1, dim2=2).sqrt()
-            else:
-                squares = torch.linalg.vector_norm(left.mT @ right, dim=(1, 2)).square()
-                row_norms = _compute_row_norms(left, right)
-            squared_ratio = min(_MAX_CANCELLATION_RATIO**2, _MAX_NORM_ERROR_FACTOR / (width + 2 * row_count))
-            parts.append(squares)
-            floors.append(row_norms.sum(dim=1).square() / squared_ratio)
-        self._estimates, self._floors = torch.cat(parts).clamp(min=0), torch.cat(floors)
+        left, right = self._factors
+        row_count, width = left.shape[1], left.shape[2] + right.shape[2]
+        if row_count == 1:
+            self._estimates, self._floors = _compute_row_norms(left, right)[:, 0].square(), left.new_zeros(len(left))
+            return self._estimates
+        if row_count * width <= left.shape[2] * right.shape[2]:
+            row_products = (left @ left.mT).mul_(right @ right.mT)
+            squares, row_norms = row_products.sum(dim=2).sum(dim=1), row_products.diagonal(dim1=1, dim2=2).sqrt()
+        else:
+            squares = torch.linalg.vector_norm(left.mT @ right, dim=(1, 2)).square()
+            row_norms = _compute_row_norms(left, right)
+        squared_ratio = min(_MAX_CANCELLATION_RATIO**2, _MAX_NORM_ERROR_FACTOR / (width + 2 * row_count))
+        self._estimates, self._floors = squares.clamp(min=0), row_norms.sum(dim=1).square() / squared_ratio
         return self._estimates
 
     def bound_squared_norms(self, max_errors: torch.Tensor) -> torch.Tensor:
@@ -186,25 +153,28 @@ class _FactoredTerm:
 
     def _form_product(self, patient: int) -> torch.Tensor:
         """The factors are copied, so the bits are the same in each call and for any position in the batch."""
-        left, right = (factor[self._owners == patient].flatten(0, 1) for factor in self._factors)
+        left, right = (factor[patient].clone() for factor in self._factors)
         return left.T @ right
 
-    def add_scaled(self, scales: torch.Tensor, has_non_finite: bool) -> None:
+    def add_scaled(self, scales: torch.Tensor, is_finite: torch.Tensor) -> None:
         if self._formed_patients:
             for patient in self._formed_patients:
-                if scales[patient] > 0:
+                if is_finite[patient]:
                     _add_product(self._total, self._form_product(patient).mul_(scales[patient]))
             scales = scales.index_fill(0, torch.tensor(self._formed_patients), 0)
-        left, right = (factor.nan_to_num_(0, 0, 0) if has_non_finite else factor for factor in self._factors)
-        (left if left.shape[2] < right.shape[2] else right).mul_(scales[self._owners, None, None])
-        _add_product(self._total, left.flatten(0, 1).T @ right.flatten(0, 1))
+        left, right = (factor if is_finite.all() else factor.nan_to_num_(0, 0, 0) for factor in self._factors)
+        (left if left.shape[2] < right.shape[2] else right).mul_(scales[:, None, None])
+        product = self._product[: self._total.numel()].view(left.shape[2], -1)
+        _add_product(self._total, torch.mm(left.flatten(0, 1).T, right.flatten(0, 1), out=product))
 
 
 class _SparseTerm:
-    def __init__(self, total: torch.Tensor, gradient: SparseGradient, owners: torch.Tensor, patient_count: int) -> None:
+    def __init__(self, total: torch.Tensor, gradient: SparseGradient, patient_count: int) -> None:
         self._total, self._patient_count, table_length = total, patient_count, len(total)
-        values, indexes = (part[: len(owners)] for part in gradient)
-        keys, key_indexes = torch.unique(owners[:, None] * table_length + indexes, return_inverse=True)
+        values, indexes = (part[:patient_count] for part in gradient)
+        offsets = torch.arange(patient_count)[:, None] * table_length
+        keys, key_indexes = torch.unique(offsets + indexes, return_inverse=True)
+        # index_add_ adds each patient's rows in their order, so the float32 result depends on no other patient.
         merged = torch.zeros(len(keys), values.shape[2]).index_add_(0, key_indexes.flatten(), values.flatten(0, 1))
         self._values, self._owners, self._indexes = merged.double(), keys // table_length, keys % table_length
 
@@ -212,77 +182,74 @@ class _SparseTerm:
         squares = torch.linalg.vector_norm(self._values, dim=1).square()
         return self._values.new_zeros(self._patient_count).index_add_(0, self._owners, squares)
 
-    def add_scaled(self, scales: torch.Tensor, has_non_finite: bool) -> None:
-        values = self._values.nan_to_num_(0, 0, 0) if has_non_finite else self._values
+    def add_scaled(self, scales: torch.Tensor, is_finite: torch.Tensor) -> None:
+        values = self._values if is_finite.all() else self._values.nan_to_num_(0, 0, 0)
         self._total.index_add_(0, self._indexes, values.mul_(scales[self._owners, None]))
 
 
 class ClippedSum:
-    """The sum of at most MAX_PATIENT_COUNT clipped gradients. One that is not finite counts as zero."""
+    """The sum of at most MAX_PATIENT_COUNT clipped gradients. One that is not finite counts as zero.
 
-    def __init__(self, shapes: Sequence[torch.Size], clip_norm: float) -> None:
+    A patient who is not sampled is multiplied by zero instead of skipped, so that the time does not reveal the sample.
+    """
+
+    def __init__(self, shapes: Sequence[torch.Size], clip_norm: float, vector: torch.Tensor | None = None) -> None:
+        """`vector` is the float64 buffer that accumulates the concatenated sums. The default is a new one."""
         self._shapes, self._target_norm = shapes, CLIP_FRACTION * clip_norm
-        self.vector = torch.zeros(sum(shape.numel() for shape in shapes), dtype=torch.float64)
-        self.tensors = self._split_vector(self.vector)
-        self._gradient = torch.empty_like(self.vector)
+        self._gradient = torch.empty(sum(shape.numel() for shape in shapes), dtype=torch.float64)
         self._gradient_tensors = self._split_vector(self._gradient)
+        self.vector = torch.zeros_like(self._gradient) if vector is None else vector
+        self.tensors = self._split_vector(self.vector)
         # Batches reuse the float64 copies of each tensor's factors, because new ones cost a page fault for each page.
-        self._factor_buffers = [FactoredGradient(self.vector.new_empty(0), self.vector.new_empty(0)) for _ in shapes]
-
-    def reset_in_buffer(self, buffer: torch.Tensor) -> None:
-        """Start again from zero, with the sum in `buffer`, which has the shape and dtype of `vector`."""
-        self.vector, self.tensors = buffer.zero_(), self._split_vector(buffer)
+        self._factor_buffers = [(self.vector.new_empty(0), self.vector.new_empty(0), self._gradient) for _ in shapes]
 
     def _split_vector(self, vector: torch.Tensor) -> list[torch.Tensor]:
         parts = torch.split(vector, [shape.numel() for shape in self._shapes])
         return [part.view(shape) for part, shape in zip(parts, self._shapes, strict=True)]
 
-    def add_gradient(self, tensors: Sequence[torch.Tensor | None]) -> bool:
-        """Add one patient's gradient, and return whether it is finite."""
+    def add_gradient(self, tensors: Sequence[torch.Tensor | None], is_sampled: bool = True) -> float:
+        """Add one patient's gradient, and return its norm before clipping."""
         for destination, tensor in zip(self._gradient_tensors, tensors, strict=True):
             if tensor is None:
                 destination.zero_()
             else:
                 destination.copy_(tensor.to_dense())
-        if is_finite := math.isfinite(norm := math.sqrt(self._gradient @ self._gradient)):
-            self.vector.add_(self._gradient, alpha=self._target_norm / max(norm, self._target_norm))
-        return is_finite
+        if math.isfinite(norm := math.sqrt(self._gradient @ self._gradient)):
+            self.vector.add_(self._gradient, alpha=is_sampled * self._target_norm / max(norm, self._target_norm))
+        return norm
 
-    def add_batch(self, gradients: Sequence[Gradient], segments: Sequence[Segment], is_included: torch.Tensor) -> int:
-        """Add the patients for whom `is_included` is true, and return how many of their gradients are not finite.
+    def add_batch(
+        self, gradients: Sequence[Gradient], is_valid: torch.Tensor, is_sampled: torch.Tensor
+    ) -> torch.Tensor:
+        """Add the valid patients' gradients, and return their norms before clipping. An invalid patient's is NaN.
 
-        The slots after the last segment are padding.
+        The slots after the first `len(is_valid)` are padding.
         """
-        slot_counts = torch.tensor([item.slot_count for item in segments for _ in range(item.patient_count)])
-        owners, patient_count = torch.repeat_interleave(slot_counts), len(slot_counts)
+        patient_count = len(is_valid)
         terms: list[_StoredTerm | _FactoredTerm | _SparseTerm] = []
         deferred, small_totals, small_gradients = [], [], []
         for total, gradient, buffers in zip(self.tensors, gradients, self._factor_buffers, strict=True):
             if isinstance(gradient, DeferredGradient):
                 deferred.append((total, gradient))
             elif isinstance(gradient, FactoredGradient):
-                terms.append(_FactoredTerm(total, gradient, buffers, owners, segments))
+                terms.append(_FactoredTerm(total, gradient, buffers, patient_count))
             elif isinstance(gradient, SparseGradient):
-                terms.append(_SparseTerm(total, gradient, owners, patient_count))
+                terms.append(_SparseTerm(total, gradient, patient_count))
             elif gradient is not None and total.numel() > _MAX_CONCATENATED_VALUE_COUNT:
-                terms.append(_StoredTerm([total], [gradient], owners, patient_count))
+                terms.append(_StoredTerm([total], [gradient], patient_count))
             elif gradient is not None:
                 small_totals.append(total)
                 small_gradients.append(gradient)
         if small_totals:
-            terms.append(_StoredTerm(small_totals, small_gradients, owners, patient_count))
-        squares = self._compute_squared_norms(terms, patient_count)
-        squares[~is_included] = math.nan
+            terms.append(_StoredTerm(small_totals, small_gradients, patient_count))
+        squares = self._compute_squared_norms(terms, patient_count).where(is_valid, math.nan)
         if deferred:
-            squares = squares.new_tensor(self._add_deferred(deferred, slot_counts.tolist(), squares.tolist()))
-        is_finite = squares.isfinite()
-        scales, has_non_finite = (
-            (self._target_norm / squares.sqrt()).clamp(max=1).where(is_finite, 0),
-            not is_finite.all(),
-        )
+            squares = squares.new_tensor(self._add_deferred(deferred, squares.tolist(), is_sampled.tolist()))
+        norms, is_finite = squares.sqrt(), squares.isfinite()
+        scales = (self._target_norm / norms).clamp(max=1).where(is_finite & is_sampled, 0)
         for term in terms:
-            term.add_scaled(scales, has_non_finite)
-        return int((is_included & ~is_finite).sum())
+            term.add_scaled(scales, is_finite)
+        return norms
 
     def _compute_squared_norms(
         self, terms: Sequence[_StoredTerm | _FactoredTerm | _SparseTerm], patient_count: int
@@ -298,7 +265,7 @@ class ClippedSum:
         return sum((term.bound_squared_norms(max_errors) for term in factored_terms), squares)
 
     def _add_deferred(
-        self, deferred: Sequence[tuple[torch.Tensor, DeferredGradient]], slot_counts: list[int], squares: list[float]
+        self, deferred: Sequence[tuple[torch.Tensor, DeferredGradient]], squares: list[float], is_sampled: list[bool]
     ) -> list[float]:
         """Add each patient's clipped products. Given the squared norms of their other tensors, return the totals."""
         sizes = [total.numel() for total, _ in deferred]
@@ -309,35 +276,33 @@ class ClippedSum:
         )
         layers = [
             (
-                _split_patients(gradient.output_gradients, slot_counts, len(total)),
-                _split_patients(gradient.inputs, slot_counts, total[0].numel()),
+                _split_patients(gradient.output_gradients, len(total)),
+                _split_patients(gradient.inputs, total[0].numel()),
                 product.view(len(total), -1),
             )
             for (total, gradient), product in zip(deferred, torch.split(products, sizes), strict=True)
         ]
         total_squares = []
-        for square in squares:
+        for square, weight in zip(squares, is_sampled, strict=True):
             for output_gradients, inputs, product in layers:
                 torch.mm(next(output_gradients).t(), next(inputs), out=product)
             converted.copy_(products)
             total_squares.append(square + torch.dot(converted, converted).item())
             if math.isfinite(norm := math.sqrt(total_squares[-1])):
-                batch_sum.add_(converted, alpha=self._target_norm / max(norm, self._target_norm))
+                batch_sum.add_(converted, alpha=weight * self._target_norm / max(norm, self._target_norm))
         for (total, _), product in zip(deferred, torch.split(batch_sum, sizes), strict=True):
             _add_product(total, product)
         return total_squares
 
 
-def _split_patients(factor: torch.Tensor, slot_counts: list[int], feature_count: int) -> Iterator[torch.Tensor]:
+def _split_patients(factor: torch.Tensor, feature_count: int) -> Iterator[torch.Tensor]:
     """Return each patient's matrix, with a memory alignment that does not depend on their position.
 
     A BLAS may choose its kernel, and so its rounding, by the alignment.
     """
     is_aligned = factor.stride(0) * factor.element_size() % _ALIGNMENT_BYTES == 0
-    slots = factor[: sum(slot_counts)]
     if factor.is_contiguous():
-        row_count = slots[0].numel() // feature_count
-        matrices = iter(slots.view(-1, feature_count).split_with_sizes([row_count * count for count in slot_counts]))
+        matrices = iter(factor.view(len(factor), -1, feature_count).unbind())
     else:
-        matrices = (part.reshape(-1, feature_count) for part in slots.split_with_sizes(slot_counts))
+        matrices = (slot.reshape(-1, feature_count) for slot in factor.unbind())
     return matrices if is_aligned else map(torch.clone, matrices)

@@ -1,37 +1,40 @@
-"""What the trainer learns about a dataset and a model before it joins a round.
+"""Refuses a model or a loss before any patient is charged.
 
-Whether a hospital joins, and how it batches, must not depend on one patient's records. So the model runs on synthetic
-rows, which have only the layout of a table's columns or of `example_item`. No item is read before a round.
+Whether a hospital joins must not depend on what the caller's code does with one patient's records, so every check runs
+on fictitious patients. Each raises ValueError.
 """
 
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from functools import partial
-from itertools import pairwise
-from typing import Any, NamedTuple
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import count, pairwise
+from typing import Any
 
 import torch
+from torch.nn import functional
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_leaves
 
-from pomona._decompositions import call_decomposed, is_fused
-from pomona._keywords import restore_keywords
-from pomona._predictions import EvaluationError
-from pomona._replica import RestorationError
-from pomona._rows import Layout, Rows, collate_items, concatenate_rows, generate_rows
-from pomona._sequential import PatientResult, SequentialRunner
+from pomona._isolation import GradientResult, PatientRunner, RestorationError, restore_keywords
+from pomona._metrics import VALID_VALUES, encode_metrics
+from pomona._patients import copy_patient
+from pomona._tracing import KernelMode
 from pomona._weights import Tensors
 
-# A model must accept these row counts, unless the caller states others.
-DEFAULT_ROW_COUNTS = (1, 2, 3)
 _REPEAT_COUNT = 4
+_MIN_GRADIENT_CALL_COUNT = 16
+# Terms that cancel leave a rounding error of up to this size in a gradient.
+_MAX_ZERO_GRADIENT = 1e-6
+_MEAN_REDUCTION = 1
 
+_CANCELING_WEIGHTS_MESSAGE = """\
+the loss passes weight to a PyTorch loss with reduction="mean", which divides by the sum of one patient's own weights, \
+so that they cancel. Pass reduction="none" to keep the class weights, and take the mean yourself:
 
-class SyntheticRows(NamedTuple):
-    # Maps a row count to rows that the model accepts.
-    generate: Callable[[int], Rows]
-    # Whether the rows differ from one another and give finite results, as the check of position invariance requires.
-    is_varied: bool
+    def compute_loss(model, patient):
+        return F.cross_entropy(model(patient["x"]), patient["y"], weight=class_weights, reduction="none").mean()
+
+    pomona.torch.train_study(study_name, model, patients_by_token, compute_loss, examples=fictitious_patients)
+
+train_model takes that mean for a loss_function with reduction="none"."""
 
 
 def generate_weights(parameters: Tensors) -> Tensors:
@@ -46,72 +49,46 @@ def generate_weights(parameters: Tensors) -> Tensors:
     return weights
 
 
-def find_synthetic_rows(
-    run_patient: Callable[[Rows], PatientResult], layout: Layout, example_item: Any, row_counts: Sequence[int]
-) -> SyntheticRows:
-    """Return the first kind of synthetic rows for which `run_patient` succeeds at each of `row_counts`.
-
-    Raises:
-        ValueError: There is none.
-    """
-    # An integer may be an index, a mask or a length.
-    candidates = [
-        SyntheticRows(partial(generate_rows, layout, integer_range=integers), len(integers) > 1)
-        for integers in (range(2), range(1, 3), range(1, 2), range(1))
-    ]
-    # The layout may be a table's, which is what the model must accept.
-    if example_item is not None and (example := collate_items([example_item])).layout.shapes == layout.shapes:
-        columns = [column.to(dtype) for column, dtype in zip(example.columns, layout.dtypes, strict=True)]
-        candidates.append(
-            SyntheticRows(lambda count: concatenate_rows([Rows(layout.structure, columns)] * count), False)
-        )
-    accepted, failures = [], []
-    for candidate in candidates:
-        errors, is_finite = {}, True
-        for row_count in row_counts:
-            try:
-                result = run_patient(candidate.generate(row_count))
-            except RestorationError:
-                raise
-            except Exception as error:
-                errors[row_count] = error
-            else:
-                tensors = (tensor for tensor in (result.loss, *result.gradients) if tensor is not None)
-                is_finite = is_finite and all(tensor.to_dense().isfinite().all() for tensor in tensors)
-        if errors:
-            failures.append(errors)
-        elif is_finite:
-            return candidate
-        else:
-            accepted.append(candidate._replace(is_varied=False))
-    if accepted:
-        return accepted[0]
-    errors = min(failures, key=len)
-    row_count, cause = next(iter(errors.items()))
-    if isinstance(cause, EvaluationError):
-        raise cause
-    remedy = "if the rows need particular values, pass a fictitious one with these shapes as example_item"
-    if len(errors) < len(row_counts):
-        remedy = (
-            "keep the row dimension for any row count, for example with squeeze(-1) in place of squeeze(), or pass "
-            "row_counts if no patient has this row count"
-        )
-    raise ValueError(
-        f"the model or loss_function fails for a synthetic patient with row count {row_count} and row shapes "
-        f"{[tuple(shape) for shape in layout.shapes]} of dtypes {list(layout.dtypes)}: "
-        f"{type(cause).__name__}: {cause}; {remedy}"
-    ) from cause
+def try_patient(runner: PatientRunner, patient: Any, seed: int = 0, is_training: bool = True) -> Any:
+    """Return the patient's GradientResult, or else their metrics, or the exception of their call."""
+    try:
+        return (runner.compute_gradient if is_training else runner.compute_metrics)(patient, seed)
+    except RestorationError:
+        raise
+    except Exception as error:
+        return error
 
 
-@contextmanager
-def refuse_outside_parameters(runner: SequentialRunner) -> Iterator[None]:
-    """Raise ValueError if a loss in the block has a gradient for a lasting tensor that is not in the study."""
-    leaf_ids: set[int] = set()
-    runner.observe_loss = lambda loss: leaf_ids.update(map(id, _iterate_leaves(loss)))
-    yield
-    runner.observe_loss = None
-    leaf_ids -= set(map(id, runner.replica.parameters.values()))
-    if shapes := [tuple(tensor.shape) for tensor in runner.replica.tensors if id(tensor) in leaf_ids]:
+def is_finite_result(result: GradientResult) -> bool:
+    return all(tensor.to_dense().isfinite().all() for tensor in (result.loss, *result.gradients) if tensor is not None)
+
+
+def check_examples(runner: PatientRunner, examples: Sequence[Any], evaluation_task: str | None) -> None:
+    for index, example in enumerate(examples):
+        for name in ["compute_loss", "metrics"] if evaluation_task else ["compute_loss"]:
+            if isinstance(result := try_patient(runner, example, 0, name == "compute_loss"), Exception):
+                raise ValueError(f"{name} fails for examples[{index}]: {type(result).__name__}: {result}") from result
+            if isinstance(result, GradientResult):
+                _check_trained_tensors(runner, result.loss)
+        _check_loss_weights(runner, example)
+        if evaluation_task and not encode_metrics(evaluation_task, result).is_valid.all():
+            expected = VALID_VALUES[evaluation_task]
+            raise ValueError(
+                f"the Metrics of examples[{index}] do not fit evaluation.task {evaluation_task}: {expected}"
+            )
+    if examples:
+        _check_repeatability(runner, examples[-1])
+
+
+def _check_trained_tensors(runner: PatientRunner, loss: torch.Tensor) -> None:
+    pending: list[Any] = [loss.grad_fn]
+    nodes = set()
+    while pending:
+        if (node := pending.pop()) is not None and node not in nodes:
+            nodes.add(node)
+            pending.extend(child for child, _ in node.next_functions)
+    leaf_ids = {id(getattr(node, "variable", None)) for node in nodes} - set(map(id, runner.parameters.values()))
+    if shapes := [tuple(tensor.shape) for tensor in runner.modes[True].tensors if id(tensor) in leaf_ids]:
         raise ValueError(
             f"the loss depends on trainable tensors of shapes {shapes[:10]} that are not parameters of the model, and "
             "would never be trained: register them in the model, or give them equal values at all hospitals and call "
@@ -119,56 +96,69 @@ def refuse_outside_parameters(runner: SequentialRunner) -> Iterator[None]:
         )
 
 
-def _iterate_leaves(loss: torch.Tensor) -> Iterator[torch.Tensor]:
-    pending: list[Any] = [loss.grad_fn]
-    visited = set()
-    while pending:
-        if (node := pending.pop()) is not None and node not in visited:
-            visited.add(node)
-            pending.extend(child for child, _ in node.next_functions)
-            if hasattr(node, "variable"):
-                yield node.variable
-
-
-def check_repeatability(runner: SequentialRunner, rows: Rows) -> None:
-    """Raise ValueError if equal rows and seeds give different losses, so that a patient could affect later ones."""
-    losses = (runner.run_patient([rows]).loss for _ in range(_REPEAT_COUNT))
-    # Kernels on other devices need not be deterministic.
-    tolerance = 0 if runner.device.type == "cpu" else 1e-4
-    if not any(torch.allclose(left, right, tolerance, 0, equal_nan=True) for left, right in pairwise(losses)):
+def _check_repeatability(runner: PatientRunner, example: Any) -> None:
+    """If equal records and seeds give different losses, state escapes the restoration and could couple patients."""
+    losses = (runner.compute_gradient(example).loss for _ in range(_REPEAT_COUNT))
+    if not any(torch.allclose(left, right, 0, 0, equal_nan=True) for left, right in pairwise(losses)):
         raise ValueError(
-            "the model and loss_function give a different loss in each call with the same rows and seed: keep each "
-            "counter and random generator in an attribute of a module, where it is reset for each patient"
+            "the loss differs in each call with the same patient and seed: keep each counter and random generator in "
+            "an attribute of a module, where it is reset for each patient"
         )
 
 
-class _StorageRecorder(TorchFunctionMode):
-    """Records the storage of each tensor that a PyTorch call returns."""
+class _ClassWeightDetector(KernelMode):  # type: ignore[no-untyped-call]
+    """Every classification loss with class indexes ends in these kernels, also from TorchScript."""
 
-    def __init__(self) -> None:
-        super().__init__()
-        self.storages: dict[int, torch.UntypedStorage] = {}
+    has_canceling_weights = False
+
+    def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        if function.overloadpacket in (torch.ops.aten.nll_loss_forward, torch.ops.aten.nll_loss2d_forward):
+            weight, reduction = arguments[2:4]
+            if weight is not None and reduction == _MEAN_REDUCTION:
+                self.has_canceling_weights |= len(set(weight.tolist())) > 1
+        return function(*arguments, **keywords or {})
+
+
+class _RowWeightDetector(TorchFunctionMode):
+    """The means of these two losses divide by the sum of the weights, which cancels a patient's only weight."""
+
+    has_canceling_weights = False
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         keywords = restore_keywords(function, keywords)
-        if is_fused(function):
-            # The decomposition only records storages: its strides, dtypes and autograd graph can differ.
-            with torch.no_grad(), suppress(RuntimeError):
-                call_decomposed(self, function, types, arguments, keywords)
-        result = function(*arguments, **keywords)
-        for leaf in tree_leaves(result):
-            if isinstance(leaf, torch.Tensor):
-                with suppress(NotImplementedError):  # A sparse or a transformed tensor has no storage.
-                    storage = leaf.untyped_storage()
-                    self.storages[id(storage)] = storage
-        return result
+        if function in (functional.mse_loss, functional.l1_loss) and keywords.get("weight") is not None:
+            self.has_canceling_weights |= keywords["reduction"] == "mean" and keywords["weight"].numel() == 1
+        return function(*arguments, **keywords)
 
 
-def measure_activation_bytes(runner: SequentialRunner, rows: Rows) -> int:
-    """Return the memory that the forward pass allocates for `rows`."""
-    recorder = _StorageRecorder()
-    runner.run_patient([rows], mode=recorder)
-    for tensor in (runner.replica.parameters | runner.replica.frozen_tensors).values():
-        with suppress(NotImplementedError):
-            recorder.storages.pop(id(tensor.untyped_storage()), None)
-    return sum(storage.nbytes() for storage in recorder.storages.values())
+def _check_loss_weights(runner: PatientRunner, example: Any) -> None:
+    patient, detectors = copy_patient(example), (_ClassWeightDetector(), _RowWeightDetector())  # type: ignore[no-untyped-call]
+    # The call has succeeded without the detectors, which a few operations do not support.
+    with runner.isolate_call(True, 0), suppress(Exception), detectors[0], detectors[1]:
+        runner.call_function(True, patient)
+    if any(detector.has_canceling_weights for detector in detectors):
+        raise ValueError(_CANCELING_WEIGHTS_MESSAGE)
+
+
+def check_gradient(
+    runner: PatientRunner, examples: Sequence[Any], description: str, weights: Tensors, own_weights: Tensors
+) -> None:
+    """The gradient must not be zero at all of `weights`, `own_weights` and a mixture. This changes the runner's."""
+    has_zero_gradient, seeds = False, count()
+    for candidate in weights, own_weights, {name: own_weights[name] + weights[name] / 10 for name in weights}:
+        runner.set_weights(candidate, False)
+        # Dropout can zero a gradient too, so each call has its own seed.
+        for example in list(examples) * (1 + _MIN_GRADIENT_CALL_COUNT // max(len(examples), 1)):
+            result = try_patient(runner, example, next(seeds))
+            if isinstance(result, GradientResult) and is_finite_result(result):  # The model may reject these weights.
+                gradients = (item.to_dense() for item in result.gradients if item is not None)
+                if any((gradient.abs() > _MAX_ZERO_GRADIENT).any() for gradient in gradients):
+                    return
+                has_zero_gradient = True
+    if has_zero_gradient:
+        raise ValueError(
+            f"the gradient of the loss is zero for {description}, also at perturbed weights, so the study would charge "
+            "patients for noise. Each patient's loss is computed alone, and cannot compare patients as a Cox, ranking "
+            'or contrastive loss does. For time-to-event data, use train_study with the recipe under "Survival" in '
+            "docs/hospital/python.md"
+        )

@@ -1,206 +1,230 @@
-"""Calls an object's methods either in this process or in forked copies of it.
+"""The processes that run the caller's code.
 
-Threads do not scale here: a batch makes thousands of short PyTorch calls, and each one releases and reacquires the
-global interpreter lock (journal/python-trainer.md).
+The calling process forks one template process, which checks the model and then forks a worker on each request. So the
+caller's objects never change, every worker starts from the same state, and no worker inherits a lock from one of the
+caller's threads. Threads would not scale instead: each short PyTorch call releases and reacquires the interpreter lock.
 """
 
-import multiprocessing
+import ctypes
+import gc
+import mmap
 import os
-import pickle
 import signal
-from collections.abc import Callable, Iterable, Iterator
+import socket
+import sys
+import threading
+import traceback
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from multiprocessing.connection import Connection, wait
-from typing import Any, Generic, NamedTuple, TypeVar
+from functools import partial
+from multiprocessing.connection import Connection, Pipe
+from multiprocessing.reduction import recv_handle, send_handle
+from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from pomona._randomness import global_generator_lock
-from pomona._unsharing import unshare_file_offsets, unshare_memory
-from pomona._watchdog import POLL_SECONDS, CallTimer, LastResult, SharedState, Watchdog
+from pomona._study import _logger
+from pomona._unsharing import unshare_file_offsets
 
-_Worker = TypeVar("_Worker")
-_Result = TypeVar("_Result")
+# Held while the package uses PyTorch in the calling process, and while it forks that process. A child would otherwise
+# inherit the locks of a trainer in another thread.
+fork_lock = threading.RLock()
 
-
-@contextmanager
-def use_one_thread() -> Iterator[None]:
-    """Disable PyTorch's intra-op parallelism in the calling thread."""
-    thread_count = torch.get_num_threads()
-    torch.set_num_threads(1)
-    try:
-        yield
-    finally:
-        torch.set_num_threads(thread_count)
+# A template that inherits a lock from another of the caller's threads is replaced, after each of these timeouts.
+_START_TIMEOUTS_SECONDS = (1, 1, 2, 2, 4, 4, 8, 8, 30)
+_SLOW_CHECK_SECONDS = 120
+# The total then has the alignment of PyTorch's allocations.
+_HEADER_BYTES = 64
+_SET_PARENT_DEATH_SIGNAL = 1
 
 
-class _Child(NamedTuple):
-    process: Any
-    shared_state: SharedState
-    timer: CallTimer
+class Channel:
+    """One end of the link between a worker and the calling process: a socket, and the worker's float64 total.
 
-    def kill_if_late(self) -> bool:
-        """Kill the process if its call has outlasted the timeout, and return whether it did."""
-        if not self.timer.poll_timeout():
-            return False
-        # The process may have exited, and the start of any other one then reaps it.
-        with suppress(ProcessLookupError, ChildProcessError):
-            if self.process.is_alive():
-                # Stopping ends any wait for a processor, and keeps the kill from interrupting an addition to the total.
-                os.kill(self.process.pid, signal.SIGSTOP)
-                os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-                is_late = self.timer.is_late()
-                os.kill(self.process.pid, signal.SIGKILL if is_late else signal.SIGCONT)
-                return is_late
-        return self.timer.is_late()
-
-
-class WorkerPool(Generic[_Worker]):
-    """Runs tasks, which are picklable functions of a worker. Without processes, `worker` itself runs them.
-
-    Each process has at most one task outstanding, so neither end of a pipe can block the other. The caller must exhaust
-    each returned iterator, or call `stop_processes`, before it submits more tasks.
+    The total is in shared memory, so that it outlasts a call that blocks or crashes. Whenever the lock is free, it is
+    the sum of exactly the tasks whose results have been sent since it was last cleared.
     """
 
-    def __init__(
-        self,
-        worker: _Worker,
-        watchdog: Watchdog | None = None,
-        iterate_state: Callable[[], Iterable[Any]] = tuple,
-        total_length: int = 0,
-    ) -> None:
-        """`iterate_state` returns the objects that tasks may modify, which no process may share with another.
-
-        `total_length` is the length of each process's `SharedState.total`.
-        """
-        self._total_length = total_length
-        self._worker, self._watchdog, self._iterate_state = worker, watchdog or Watchdog(), iterate_state
-        self._processes: dict[Any, _Child] = {}  # By the parent's end of each one's pipe.
+    def __init__(self, socket_descriptor: int, memory_descriptor: int) -> None:
+        self.connection, self._memory_descriptor = Connection(socket_descriptor), memory_descriptor
+        memory = mmap.mmap(memory_descriptor, 0)
+        self._is_writing = np.frombuffer(memory, np.bool_, 1)
+        self.total: NDArray[np.float64] = np.frombuffer(memory, np.float64, offset=_HEADER_BYTES)
 
     @property
-    def process_count(self) -> int:
-        return len(self._processes)
-
-    def start_processes(self, count: int) -> None:
-        for _ in range(count):
-            self._start_process()
-
-    def stop_processes(self) -> None:
-        for connection in list(self._processes):
-            self._stop_process(connection)
-
-    def _start_process(self) -> Any:
-        context = multiprocessing.get_context("fork")
-        shared_state = SharedState(self._total_length)
-        # A child inherits the lock as its own, rather than as that of a thread which it does not have.
-        with global_generator_lock, use_one_thread():
-            parent_end, child_end = context.Pipe()
-            arguments = child_end, os.getpid(), shared_state
-            process = context.Process(target=self._serve_tasks, args=arguments, daemon=True)
-            process.start()
-            child_end.close()
-        self._processes[parent_end] = _Child(process, shared_state, CallTimer(process.pid or 0, shared_state))
-        return parent_end
-
-    def _stop_process(self, connection: Any) -> None:
-        (child := self._processes.pop(connection)).process.kill()
-        child.process.join()
-        child.shared_state.release_memory()
-        connection.close()
-
-    def broadcast_task(
-        self, task: Callable[[_Worker], _Result], timeout_seconds: float | None = None
-    ) -> Iterator[_Result]:
-        """Yield the result of `task` from each worker."""
-        if not self._processes:
-            yield task(self._worker)
-            return
-        message = pickle.dumps(task, pickle.HIGHEST_PROTOCOL)
-        for connection in self._processes:
-            self._send_message(connection, message)
-        for connection in self._processes:
-            if not connection.poll(timeout_seconds):
-                raise TimeoutError(f"a worker process did not answer within {timeout_seconds} s")
-            if isinstance(result := self._receive_result(connection), LastResult):
-                raise ChildProcessError("a worker process blocked, or left state that cannot be restored")
-            yield result
-
-    def run_tasks(
-        self,
-        tasks: Iterable[Callable[[_Worker], _Result]],
-        start_task: Callable[[_Worker], None],
-        create_exit_result: Callable[[type[Exception], NDArray[np.float64]], _Result],
-    ) -> Iterator[_Result]:
-        """Run each task on one worker, and yield the results in any order.
-
-        A process that ends during a call is replaced by a new one, which first runs `start_task`. If it has sent no
-        result, `create_exit_result` receives the cause and its shared total.
-        """
-        if not self._processes:
-            yield from (task(self._worker) for task in tasks)
-            return
-        idle: list[Any] = list(self._processes)
-        busy: list[Any] = []
-
-        def receive_next_result() -> tuple[Any, Any]:
-            while True:
-                for connection in busy:
-                    if (child := self._processes[connection]).kill_if_late():
-                        return connection, LastResult(create_exit_result(TimeoutError, child.shared_state.total))
-                for connection in wait(busy, POLL_SECONDS):
-                    try:
-                        return connection, self._receive_result(connection)
-                    except ChildProcessError:
-                        if (shared_state := self._processes[connection].shared_state).get_call_number() == 0:
-                            raise
-                        return connection, LastResult(create_exit_result(ChildProcessError, shared_state.total))
-
-        def wait_for_result() -> Any:
-            connection, result = receive_next_result()
-            busy.remove(connection)
-            if isinstance(result, LastResult):
-                self._stop_process(connection)
-                connection, result = self._start_process(), result.value
-                self._send_message(connection, pickle.dumps(start_task, pickle.HIGHEST_PROTOCOL))
-                self._receive_result(connection)
-            idle.append(connection)
-            return result
-
-        for task in tasks:
-            message = pickle.dumps(task, pickle.HIGHEST_PROTOCOL)
-            if not idle:
-                yield wait_for_result()
-            busy.append(idle.pop())
-            self._send_message(busy[-1], message)
-        while busy:
-            yield wait_for_result()
-
-    def _send_message(self, connection: Any, message: bytes) -> None:
-        with self._report_exit(connection):
-            connection.send_bytes(message)
-
-    def _receive_result(self, connection: Any) -> Any:
-        with self._report_exit(connection):
-            return pickle.loads(connection.recv_bytes())
+    def is_total_damaged(self) -> bool:
+        """Whether the worker has exited inside `write_total`. Only the holder of the lock may read it."""
+        return bool(self._is_writing[0])
 
     @contextmanager
-    def _report_exit(self, connection: Any) -> Iterator[None]:
+    def lock_total(self) -> Iterator[None]:
+        """The kernel releases the lock if its process exits."""
+        if self.connection.closed:  # The worker has been stopped.
+            yield
+            return
+        os.lockf(self._memory_descriptor, os.F_LOCK, 0)
         try:
             yield
-        except (EOFError, ConnectionError):
-            (process := self._processes[connection].process).join()
-            raise ChildProcessError(
-                f"a worker process exited with code {process.exitcode}: if it ran out of memory, lower OMP_NUM_THREADS"
-            ) from None
+        finally:
+            os.lockf(self._memory_descriptor, os.F_ULOCK, 0)
 
-    def _serve_tasks(self, connection: Connection, parent_id: int, shared_state: SharedState) -> None:
-        signal.signal(signal.SIGINT, signal.SIG_IGN)
-        torch.set_num_threads(1)  # An OpenMP runtime may reset its thread count in a forked process.
-        unshare_file_offsets()
-        unshare_memory(self._iterate_state())
-        self._watchdog.start_thread(connection, parent_id, shared_state)
-        while True:
-            result = pickle.loads(connection.recv_bytes())(self._worker)
-            connection.send_bytes(pickle.dumps(result, pickle.HIGHEST_PROTOCOL))
+    @contextmanager
+    def write_total(self) -> Iterator[None]:
+        """The worker adds to the total, and sends that task's result, inside this block."""
+        with self.lock_total():
+            self._is_writing[0] = True
+            yield
+            self._is_writing[0] = False
+
+    def send_result(self, result: object, is_last: bool = False) -> None:
+        self.connection.send((result, is_last))
+
+    def close(self) -> None:
+        self.connection.close()
+        os.close(self._memory_descriptor)
+
+
+# It runs in the template, and returns a picklable value for the calling process and the main function of a worker.
+Preparation = Callable[[], tuple[Any, Callable[[Channel], None]]]
+
+
+class WorkerPool:
+    """The thread that creates it must outlive it, because Linux ends the processes when that thread exits."""
+
+    def __init__(self, prepare: Preparation, total_length: int) -> None:
+        """Raise ValueError if `prepare` raises an exception."""
+        if sys.platform != "linux":
+            raise ValueError(f"the platform is {sys.platform}, and training needs Linux: use WSL or a container")
+        self._process_ids: dict[Channel, int] = {}
+        self._template_id = 0
+        try:
+            self._start_template(prepare, total_length)
+            if not self._control.poll(_SLOW_CHECK_SECONDS):
+                _logger.warning("still checking the model in a forked process, where the program's threads do not run")
+            self.preparation_result, failure = self._receive_reply()
+            if failure:
+                raise ValueError(failure[0]) from ChildProcessError(failure[1])
+        except BaseException:
+            self.close()
+            raise
+
+    @property
+    def workers(self) -> list[Channel]:
+        return list(self._process_ids)
+
+    def _start_template(self, prepare: Preparation, total_length: int) -> None:
+        for timeout_seconds in _START_TIMEOUTS_SECONDS:
+            with fork_lock:
+                self._control, template_end = Pipe()
+                self._template_id = _fork_process(partial(_serve_template, template_end, prepare, total_length))
+                template_end.close()
+            if self._control.poll(timeout_seconds):
+                self._receive_reply()
+                return
+            self.close()
+        raise ChildProcessError("a forked process cannot use PyTorch: stop the program's other threads from using it")
+
+    def _receive_reply(self) -> Any:
+        try:
+            return self._control.recv()
+        except (EOFError, ConnectionError):
+            raise ChildProcessError("the process that checks the model and starts the workers has exited") from None
+
+    def start_worker(self) -> Channel:
+        self._control.send(None)
+        process_id = self._receive_reply()
+        channel = Channel(recv_handle(self._control), recv_handle(self._control))
+        self._process_ids[channel] = process_id
+        return channel
+
+    def stop_worker(self, channel: Channel) -> int:
+        """Return the worker's exit code, or its signal's number negated. Its total stays readable."""
+        self._control.send(self._process_ids.pop(channel))
+        channel.close()
+        exit_code: int = self._receive_reply()
+        return exit_code
+
+    def close(self) -> None:
+        """The workers end with the template."""
+        while self._process_ids:
+            self._process_ids.popitem()[0].close()
+        if self._template_id:
+            self._control.close()
+            _stop_process(self._template_id)
+            self._template_id = 0
+
+
+def _stop_process(process_id: int) -> int:
+    # A program that ignores SIGCHLD, or waits for any child, has no process left to wait for.
+    with suppress(ProcessLookupError, ChildProcessError):
+        os.kill(process_id, signal.SIGKILL)
+        return os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+    return 0
+
+
+def _fork_process(run_child: Callable[[], None]) -> int:
+    """Return the child's ID. The child holds patients' records, so it ends with its parent."""
+    parent_id, exit_code = os.getpid(), 1
+    for stream in sys.stdout, sys.stderr:
+        with suppress(Exception):  # The child would write the buffered text again.
+            stream.flush()
+    if process_id := os.fork():
+        return process_id
+    try:
+        gc.freeze()  # The finalizers of the parent's garbage must not run here.
+        ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
+        if os.getppid() == parent_id:
+            torch.set_num_threads(1)
+            unshare_file_offsets()
+            run_child()
+        exit_code = 0
+    except (EOFError, ConnectionError):
+        pass  # The parent has exited.
+    except BaseException as error:
+        # The message could quote a record.
+        frames = "".join(traceback.format_tb(error.__traceback__))
+        os.write(2, f"pomona: a worker process failed with {type(error).__name__}:\n{frames}".encode())
+    finally:
+        os._exit(exit_code)
+
+
+def _serve_template(control: Connection, prepare: Preparation, total_length: int) -> None:
+    signal.set_wakeup_fd(-1)
+    for number in signal.valid_signals():
+        if callable(signal.getsignal(number)) or number == signal.SIGCHLD:
+            signal.signal(number, signal.SIG_DFL)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    # These take the locks that another thread is most likely to have held.
+    np.random.seed(0)
+    torch.rand(1, requires_grad=True).sum().backward()  # type: ignore[no-untyped-call]
+    control.send(None)
+    try:
+        result, serve_worker = prepare()
+    except BaseException as error:
+        message = str(error) if isinstance(error, ValueError) else f"{type(error).__name__}: {error}"
+        control.send((None, (message, "\n" + "".join(traceback.format_exception(error)))))
+        return
+    control.send((result, None))
+    while True:
+        if (process_id := control.recv()) is None:
+            _fork_worker(control, serve_worker, total_length)
+        else:
+            control.send(_stop_process(process_id))
+
+
+def _fork_worker(control: Connection, serve_worker: Callable[[Channel], None], total_length: int) -> None:
+    """Send the worker's ID, and then the descriptors of its Channel."""
+    parent_end, worker_end = socket.socketpair()
+    # Some builds of Python lack os.memfd_create.
+    with parent_end, worker_end, open(ctypes.CDLL(None).memfd_create(b"pomona-total", 0), "wb") as memory:
+        memory.truncate(_HEADER_BYTES + 8 * total_length)
+
+        def run_worker() -> None:
+            control.close()
+            serve_worker(Channel(worker_end.detach(), memory.fileno()))
+
+        control.send(_fork_process(run_worker))
+        for file in parent_end, memory:
+            send_handle(control, file.fileno(), os.getppid())

@@ -1,7 +1,8 @@
 """Random streams that belong to one patient each.
 
 With a shared stream, one patient's row count would shift the dropout masks of all later patients, and so move the sum
-by far more than the clip norm. Here a patient's stream depends only on the round's key and their ledger index.
+by far more than the clip norm. Here a patient's stream depends only on the round's key and their stream ID, which is
+their index in the ledger.
 """
 
 import hashlib
@@ -9,9 +10,7 @@ import os
 import pickle
 import random
 import sys
-import threading
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 from functools import cached_property
 from types import FrameType
 from typing import Any
@@ -19,13 +18,9 @@ from typing import Any
 import numpy as np
 import torch
 
-# Held from seeding the process's global generators until the patient's last draw, because several trainers may run in
-# threads of one process. It also protects the state of a model that those trainers share.
-global_generator_lock = threading.RLock()
 
-
-def derive_seed(key: bytes, ledger_index: int) -> int:
-    return int.from_bytes(hashlib.blake2b(key + ledger_index.to_bytes(8), digest_size=8).digest())
+def derive_seed(key: bytes, stream_id: int) -> int:
+    return int.from_bytes(hashlib.blake2b(key + stream_id.to_bytes(8), digest_size=8).digest())
 
 
 def hash_generators(generators: Sequence[Any]) -> bytes:
@@ -57,60 +52,34 @@ def detect_entropy_use(function: Callable[[], object]) -> bool:
     return has_use
 
 
-def seed_generator(generator: Any, seed: int) -> None:
-    value = seed % 2**32
-    if isinstance(generator, torch.Generator):
-        generator.manual_seed(value)
-    elif isinstance(generator, np.random.Generator):
-        generator.bit_generator.state = type(generator.bit_generator)(value).state
-    else:
-        generator.seed(value)
-
-
-@contextmanager
-def seed_generators(seed: int, generators: Sequence[Any] = ()) -> Iterator[None]:
-    """Seed `generators` and the global generators of PyTorch, NumPy and Python, and reserve the global ones."""
-    with global_generator_lock:
-        if torch.cuda.is_initialized():  # type: ignore[no-untyped-call]
-            torch.cuda.manual_seed_all(seed)
-        for index, generator in enumerate([torch.default_generator, np.random, random, *generators]):
-            seed_generator(generator, seed + index)
-        yield
-
-
-@contextmanager
-def preserve_global_generators() -> Iterator[None]:
-    """Restore the global generators' states on exit."""
-    with global_generator_lock:
-        torch_state, numpy_state, python_state = torch.get_rng_state(), np.random.get_state(), random.getstate()
-    try:
-        yield
-    finally:
-        with global_generator_lock:
-            torch.set_rng_state(torch_state)
-            np.random.set_state(numpy_state)
-            random.setstate(python_state)
+def seed_generators(seed: int, generators: Sequence[Any] = ()) -> None:
+    """Seed `generators` and the global generators of PyTorch, NumPy and Python."""
+    for index, generator in enumerate([torch.default_generator, np.random, random, *generators]):
+        value = (seed + index) % 2**32
+        if isinstance(generator, torch.Generator):
+            generator.manual_seed(value)
+        elif isinstance(generator, np.random.Generator):
+            generator.bit_generator.state = type(generator.bit_generator)(value).state
+        else:
+            generator.seed(value)
 
 
 class BatchStreams:
-    """The streams of a batch's patients, each of whom occupies `slot_counts[i]` consecutive slots."""
+    """The streams of the patients in a batch's first slots."""
 
-    def __init__(self, key: bytes, ledger_indexes: Sequence[int], slot_counts: Sequence[int]) -> None:
-        self._key, self._ledger_indexes, self._slot_counts = key, ledger_indexes, slot_counts
+    def __init__(self, key: bytes, stream_ids: Sequence[int]) -> None:
+        self._key, self._stream_ids = key, stream_ids
 
     @cached_property
     def _generators(self) -> list[np.random.SFC64]:
-        return [np.random.SFC64(derive_seed(self._key, index)) for index in self._ledger_indexes]
+        return [np.random.SFC64(derive_seed(self._key, stream_id)) for stream_id in self._stream_ids]
 
     def draw_mask(self, batch_size: int, slot_length: int, drop_probability: float) -> torch.Tensor:
         """Return a dropout mask with mean 1 and dimensions (slot, value). It is zero in the padding slots."""
-        is_kept, start = np.zeros(batch_size * slot_length, np.bool_), 0
         if drop_probability >= 1:
             return torch.zeros(batch_size, slot_length)
-        threshold = np.uint16(drop_probability * 2**16)
-        for generator, slot_count in zip(self._generators, self._slot_counts, strict=True):
-            length = slot_count * slot_length
-            values = generator.random_raw((length + 3) // 4).view(np.uint16)[:length]
-            np.greater_equal(values, threshold, out=is_kept[start : start + length])
-            start += length
-        return torch.from_numpy(is_kept * np.float32(1 / (1 - drop_probability))).view(batch_size, slot_length)
+        is_kept, threshold = np.zeros((batch_size, slot_length), np.bool_), np.uint16(drop_probability * 2**16)
+        for generator, slot in zip(self._generators, is_kept, strict=False):
+            values = generator.random_raw((slot_length + 3) // 4).view(np.uint16)[:slot_length]
+            np.greater_equal(values, threshold, out=slot)
+        return torch.from_numpy(is_kept * np.float32(1 / (1 - drop_probability)))

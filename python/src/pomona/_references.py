@@ -1,4 +1,4 @@
-"""Finds the objects that a model, a loss function or a dataset can reach from Python code."""
+"""Finds the objects that a model or a loss function can reach from Python code."""
 
 import dis
 import gc
@@ -55,7 +55,7 @@ class ObjectGraph:
     """
 
     def __init__(self, roots: Iterable[object], excluded: Iterable[object] = ()) -> None:
-        self._excluded_ids = set(map(id, excluded))
+        excluded_ids = set(map(id, excluded))
         self.objects: dict[int, Any] = {}
         # The namespace and the name of each global variable that the program's functions may use.
         self.variables: dict[tuple[int, str], tuple[dict[str, Any], str]] = {}
@@ -65,7 +65,7 @@ class ObjectGraph:
         while self._pending:
             while self._pending:
                 kind: Any = type(value := self._pending.popleft())
-                if kind in _SCALAR_TYPES or id(value) in self.objects or self._is_excluded(value):
+                if kind in _SCALAR_TYPES or id(value) in self.objects or id(value) in excluded_ids:
                     continue
                 if kind in _CONTAINER_TYPES:
                     self.objects[id(value)] = value
@@ -75,7 +75,7 @@ class ObjectGraph:
                         modules[id(value)] = value
                 elif issubclass(kind, nn.Module) and unwrap_module(value) is not value:
                     self._pending.append(unwrap_module(value))
-                elif not _is_process_resource(kind):
+                elif not _is_process_resource(kind) and not issubclass(kind, Dataset | DataLoader):
                     self.objects[id(value)] = value
                     self._pending.extend(_iterate_references(value))
                     if kind is FunctionType and is_program_code(value.__code__):
@@ -86,9 +86,6 @@ class ObjectGraph:
 
     def select_instances(self, kinds: Any) -> list[Any]:
         return [value for value in self.objects.values() if issubclass(type(value), kinds)]
-
-    def _is_excluded(self, value: Any) -> bool:
-        return id(value) in self._excluded_ids or issubclass(type(value), Dataset | DataLoader)
 
     def _add_function(self, function: FunctionType) -> None:
         self._add_variables(function.__globals__, _collect_operands(function.__code__, "_GLOBAL"))
@@ -101,35 +98,6 @@ class ObjectGraph:
             if (id(namespace), name) not in self.variables:
                 self.variables[id(namespace), name] = namespace, name
                 self._pending.append(namespace.get(name))
-
-
-class _DatasetGraph(ObjectGraph):
-    """It includes datasets, and leaves out the tensors and numeric arrays of their records."""
-
-    def _is_excluded(self, value: Any) -> bool:
-        kind = type(value)
-        return kind is torch.Tensor or (kind is np.ndarray and not value.dtype.hasobject)
-
-
-def find_generators(dataset: object) -> list[tuple[str, Any]]:
-    """Return, in breadth-first order, the generators other than PyTorch's global one that `dataset` references.
-
-    Each has a name: its type, and the attribute or global variable that holds it, if there is one.
-    """
-    graph = _DatasetGraph([dataset])
-    generators = [item for item in graph.select_instances(GENERATOR_TYPES) if item is not torch.default_generator]
-    names: dict[int, str] = {}
-    for owner in graph.objects.values() if generators else ():
-        if type(owner) not in _CONTAINER_TYPES:
-            with suppress(TypeError, ReferenceError):  # The object has no attributes.
-                for name, value in vars(owner).items():
-                    if issubclass(type(value), GENERATOR_TYPES):
-                        names.setdefault(id(value), f"{type(owner).__qualname__}.{name}")
-    names |= {id(namespace.get(name)): name for namespace, name in graph.variables.values()}
-    return [
-        (f"{type(item)} {type(getattr(item, 'bit_generator', None))} {names.get(id(item))}", item)
-        for item in generators
-    ]
 
 
 @cache

@@ -38,12 +38,10 @@ class _SavedStorage:
     def __init__(self, storage: Any) -> None:
         self._storage, self._content = storage, storage.clone()
         self._address, self._byte_count = self._content.data_ptr(), storage.nbytes()
-        self._is_on_cpu = storage.device.type == "cpu"
         self.needs_comparison = self.is_always_compared = self._byte_count <= _MAX_COMPARED_BYTES
 
     def is_unchanged(self) -> bool:
-        """Return False for a device's memory, which is as fast to copy as to compare."""
-        is_comparable = self._is_on_cpu and self._storage.nbytes() == self._byte_count
+        is_comparable = self._storage.device.type == "cpu" and self._storage.nbytes() == self._byte_count
         return is_comparable and not _compare_memory(self._storage.data_ptr(), self._address, self._byte_count)
 
     def restore_content(self, has_untracked_access: bool) -> None:
@@ -105,7 +103,7 @@ class StateSnapshot:
         for iterator in graph.select_instances(Iterator):
             if not hasattr(iterator, "__dict__"):
                 raise ValueError(
-                    f"the model or loss_function references an iterator of type {type(iterator).__name__}, which "
+                    f"the model or the loss references an iterator of type {type(iterator).__name__}, which "
                     "cannot be reset for each patient: keep its state as a number in an attribute of a module"
                 )
         self._save_containers(graph)

@@ -7,8 +7,9 @@ import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property
 from types import MappingProxyType
-from typing import Literal, Self
+from typing import Any, Literal, Self, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -18,14 +19,22 @@ from pomona._connection import PROTOCOL_VERSION, AgentError, AgentUnavailableErr
 SOCKET_VARIABLE = "POMONA_AGENT_SOCKET"
 
 _RECONNECT_DELAY_SECONDS = 0.25
-_EVALUATED_ROW = np.dtype([("patient", "<u4"), ("loss", "<f4"), ("label", "<f4"), ("prediction", "<f4")])
+EVALUATED_ROW = np.dtype([("loss", "<f4"), ("label", "<f4"), ("prediction", "<f4")])
+
+_AMBIGUOUS_TOKENS_MESSAGE = """\
+{name}[{position}] is not the value at position {position} of {name}, as in a column of a sorted or filtered pandas \
+frame, so rows could be assigned to the wrong patients. Call reset_index(drop=True) on the frame before you take the \
+dataset and the tokens from it, or give each patient's rows by token:
+
+    patients = {{token: convert_to_tensors(rows) for token, rows in frame.groupby("token")}}
+    pomona.torch.train_study(study_name, model, patients, compute_loss, examples=fictitious_patients)"""
 
 _logger = logging.getLogger("pomona")
 
 
 @dataclass(frozen=True, slots=True, eq=False, repr=False)
 class Patient:
-    """A sampled patient, with the positions of all their rows in the list of tokens."""
+    """A patient of a round, with the positions of all their rows in the list of tokens."""
 
     row_indexes: NDArray[np.intp]
     _ledger_index: int
@@ -36,63 +45,59 @@ class StudyResult:
     """How an agent's part in a study ended."""
 
     end_reason: Literal["study_ended", "round_limit"]
+    # The attempts in which every patient finished before the deadline.
     submitted_attempt_count: int
 
 
-def encode_evaluations(
-    ledger_indexes: Sequence[int], losses: ArrayLike, labels: ArrayLike, predictions: ArrayLike
-) -> NDArray[np.void]:
-    """Return the rows of an add_evaluation request. Like `labels`, they have dimensions (patient, row)."""
-    rows = np.zeros(np.shape(labels), _EVALUATED_ROW)
-    with np.errstate(over="ignore"):
-        rows["patient"] = np.reshape(ledger_indexes, (-1, 1))
-        rows["loss"] = np.asarray(losses).reshape(-1, 1)
-        rows["label"], rows["prediction"] = np.asarray(labels), np.asarray(predictions)
-    return rows
-
-
-def check_token_order(argument_name: str, tokens: Iterable[str]) -> None:
-    """Raise TypeError for a set, whose order would assign the rows to arbitrary patients."""
+def list_tokens(argument_name: str, tokens: Iterable[str]) -> list[str]:
+    """Return the tokens in the order of the rows, or raise an exception if that order is ambiguous."""
     if isinstance(tokens, set | frozenset):
         raise TypeError(f"{argument_name} is a {type(tokens).__name__}, expected a sequence in the order of the rows")
+    values = list(tokens)
+    for position, token in enumerate(values):
+        if not isinstance(token, str):
+            raise TypeError(f"{argument_name}[{position}] is a {type(token).__name__}, expected a str")
+    is_labeled = hasattr(tokens, "__getitem__") and not isinstance(tokens, list | tuple | np.ndarray)
+    for position, token in enumerate(values if is_labeled else ()):
+        with suppress(LookupError, TypeError):
+            if isinstance(value := cast(Any, tokens)[position], str) and value == token:
+                continue
+        raise ValueError(_AMBIGUOUS_TOKENS_MESSAGE.format(name=argument_name, position=position))
+    return values
 
 
 def _encode_tokens(argument_name: str, tokens: Iterable[str]) -> bytes:
     """Return the payload of a resolve request."""
-    check_token_order(argument_name, tokens)
-    lines = bytearray()
-    for position, token in enumerate(tokens):
-        if not isinstance(token, str):
-            raise TypeError(f"{argument_name}[{position}] is a {type(token).__name__}, expected a str")
-        lines += token.replace("\n", " ").encode(errors="replace") + b"\n"
-    return bytes(lines)
+    lines = (token.replace("\n", " ") + "\n" for token in list_tokens(argument_name, tokens))
+    return "".join(lines).encode(errors="replace")
 
 
-class _Cohort:
-    """The rows of a table, grouped by the ledger's patient index."""
+class Grouping:
+    """The rows of a table, grouped by the ledger's patient index.
 
-    def __init__(self, ledger_indexes: NDArray[np.uint32]) -> None:
-        self._row_indexes = np.argsort(ledger_indexes, kind="stable")
-        self.ledger_indexes, starts = np.unique(ledger_indexes[self._row_indexes], return_index=True)
-        self._offsets = np.append(starts, len(ledger_indexes))
+    The patient `ledger_indexes[i]` has the rows `row_indexes[offsets[i] : offsets[i + 1]]`.
+    """
 
-    def count_rows(self) -> NDArray[np.intp]:
-        return np.diff(self._offsets)
+    def __init__(self, row_ledger_indexes: NDArray[np.uint32]) -> None:
+        self.row_indexes = np.argsort(row_ledger_indexes, kind="stable")
+        self.ledger_indexes, starts = np.unique(row_ledger_indexes[self.row_indexes], return_index=True)
+        self.offsets = np.append(starts, len(row_ledger_indexes))
 
-    def find_patients(self, ledger_indexes: NDArray[np.uint32]) -> list[Patient]:
-        positions = np.searchsorted(self.ledger_indexes, ledger_indexes)
-        # A copy, so that a caller who modifies row_indexes cannot regroup later rounds.
-        rows, starts, ends = self._row_indexes.copy(), self._offsets[positions], self._offsets[positions + 1]
-        return [
-            Patient(rows[start:end], ledger_index)
-            for start, end, ledger_index in zip(starts.tolist(), ends.tolist(), ledger_indexes.tolist(), strict=True)
-        ]
+    def get_first_rows(self) -> NDArray[np.intp]:
+        return self.row_indexes.take(self.offsets[:-1])
+
+    def find_row_owners(self) -> NDArray[np.intp]:
+        """Return each row's patient, as an index in `ledger_indexes`."""
+        owners = np.empty_like(self.row_indexes)
+        owners[self.row_indexes] = np.repeat(np.arange(len(self.ledger_indexes)), np.diff(self.offsets))
+        return owners
 
 
 class Round:
-    """One attempt at a round. A retry of the same `number` is a new Round, with a new sample.
+    """One attempt at a round. A retry of the same `number` is a new Round.
 
-    What was added is submitted when the loop asks for the next Round. Leaving the loop discards it.
+    What was added is submitted when the loop asks for the next Round, and a patient for whom nothing was added counts
+    as zero. Leaving the loop discards the Round.
     """
 
     def __init__(self, study: "Study", header: Header, payload: bytearray) -> None:
@@ -104,13 +109,26 @@ class Round:
         for name, shape in study.shapes.items():
             self.weights[name] = np.frombuffer(payload, "<f4", math.prod(shape), offset).reshape(shape)
             offset += self.weights[name].nbytes
-        cohort = study._evaluation_cohort if self.is_evaluation else study._training_cohort
-        # With a sampling_rate below 1, this list and its length must not leave the hospital.
-        self.patients: Sequence[Patient] = cohort.find_patients(np.frombuffer(payload, "<u4", offset=offset))
+        self._grouping = study._groupings[self.is_evaluation]
+        self._ledger_indexes = np.frombuffer(payload, "<u4", header["patient_count"], offset)
+        # With a sampling_rate below 1, these must not leave the hospital.
+        self._is_sampled = np.frombuffer(payload, np.uint8, offset=offset + self._ledger_indexes.nbytes) != 0
         self._study = study
         self._deadline: float = time.monotonic() + header["seconds_left"]
+        self._added_indexes: list[int] = []
         self._is_lost = False
         self._is_closed = False
+
+    @cached_property
+    def patients(self) -> Sequence[Patient]:
+        """Every admitted patient, whom the agent weights by a sampling coin. With skip_unsampled, only the sampled."""
+        positions, offsets = (
+            np.searchsorted(self._grouping.ledger_indexes, self._ledger_indexes),
+            self._grouping.offsets,
+        )
+        rows = self._grouping.row_indexes.copy()  # A caller who modifies it must not regroup later rounds.
+        columns = (column.tolist() for column in (offsets[positions], offsets[positions + 1], self._ledger_indexes))
+        return [Patient(rows[start:end], ledger_index) for start, end, ledger_index in zip(*columns, strict=True)]
 
     @property
     def is_expired(self) -> bool:
@@ -127,13 +145,23 @@ class Round:
         self._study.check_shapes({name: array.shape for name, array in arrays.items()})
         payload = b"".join(arrays[name].tobytes() for name in self._study.shapes)
         self._send_request("add_gradient", payload, patient=patient._ledger_index)
+        self._added_indexes.append(patient._ledger_index)
 
     def add_evaluation(
-        self, patient: Patient, loss: float, labels: ArrayLike = (), predictions: ArrayLike = ()
+        self,
+        patient: Patient,
+        loss: float,
+        labels: ArrayLike = (),
+        predictions: ArrayLike = (),
+        *,
+        gradient_norm: float = math.nan,
+        groups: Mapping[str, str] | None = None,
     ) -> None:
         """Add one patient's loss, with a label and a prediction for each row unless the task is regression.
 
         A binary label is 0 or 1, and its prediction the probability of 1. Multiclass ones are class indexes.
+        `gradient_norm` is that of the patient's gradient before clipping, for the study's clipped fraction. `groups`
+        has the patient's value of each attribute of `Study.evaluation_groups`.
         """
         label_array, prediction_array = np.ravel(labels), np.ravel(predictions)
         needs_labels = self._study.evaluation_task in ("binary", "multiclass")
@@ -142,21 +170,53 @@ class Round:
                 f"labels has {label_array.size} values and predictions {prediction_array.size}, "
                 "expected one of each for every row"
             )
-        columns = (label_array[None], prediction_array[None]) if needs_labels else ([[0]], [[0]])
-        self._add_encoded_evaluations(encode_evaluations([patient._ledger_index], [loss], *columns))
+        rows = np.zeros(label_array.size if needs_labels else 1, EVALUATED_ROW)
+        with np.errstate(over="ignore"):
+            rows["loss"] = loss
+            if needs_labels:
+                rows["label"], rows["prediction"] = label_array, prediction_array
+        indexes, group_indexes = np.array([patient._ledger_index]), self._study._encode_groups([groups or {}])
+        self._add_evaluated_patients(indexes, [gradient_norm], group_indexes, np.array([len(rows)]), rows)
 
-    def _add_encoded_evaluations(self, rows: NDArray[np.void]) -> None:
-        self._send_request("add_evaluation", rows.tobytes())
+    def _add_evaluated_patients(
+        self, ledger_indexes: NDArray[Any], norms: ArrayLike, groups: NDArray[Any], row_counts: NDArray[Any], rows: Any
+    ) -> None:
+        """The payload has each patient's fields, followed by their rows."""
+        norm_bits = np.minimum(norms, np.finfo(np.float32).max).astype("<f4").view("<u4")
+        fields = np.column_stack([ledger_indexes, row_counts, norm_bits, groups]).astype("<u4")
+        row_offsets = EVALUATED_ROW.itemsize // 4 * (np.cumsum(row_counts) - row_counts)
+        words = np.insert(rows.view("<u4"), row_offsets.repeat(fields.shape[1]), fields.ravel())
+        self._send_request("add_evaluated_patients", words.tobytes())
+        self._added_indexes += ledger_indexes.tolist()
 
-    def _add_unlabeled_patients(self, ledger_indexes: NDArray[np.uint32]) -> None:
-        # An agent of version 2 refuses the operation, and does not need it, because it counts no failures.
-        with suppress(AgentError):
-            self._send_request("add_unlabeled", ledger_indexes.astype("<u4").tobytes())
+    def _add_clipped_sum(self, ledger_indexes: NDArray[Any], parts: Iterable[NDArray[np.float64]]) -> None:
+        """Private because the agent cannot verify that each patient in a sum was clipped and weighted by a coin."""
+        payload = b"".join(
+            [ledger_indexes.astype("<u4").data, *(part.astype("<f8", copy=False).data for part in parts)]
+        )
+        self._send_request("add_clipped_sum", payload, patient_count=len(ledger_indexes))
+        self._added_indexes += ledger_indexes.tolist()
 
-    def _add_clipped_sum(self, clipped_sum: NDArray[np.float64], patient_count: int) -> None:
-        """Private because the agent cannot verify that each patient in a sum was clipped."""
-        payload = np.ascontiguousarray(clipped_sum, "<f8").view(np.uint8).data
-        self._send_request("add_clipped_sum", payload, patient_count=patient_count)
+    def _add_failed_patients(self, ledger_indexes: NDArray[Any]) -> None:
+        if len(ledger_indexes):
+            self._send_request("add_failed", ledger_indexes.astype("<u4").tobytes())
+            self._added_indexes += ledger_indexes.tolist()
+
+    def _count_unfinished_patients(self) -> int:
+        return len(self._ledger_indexes) - len(self._added_indexes)
+
+    def _add_skipped_patients(self) -> None:
+        """Report the patients for whom a loop that ended in time added nothing."""
+        if self._count_unfinished_patients() == 0:
+            return
+        skipped = np.setdiff1d(self._ledger_indexes, self._added_indexes)
+        if self._added_indexes:
+            self._add_failed_patients(skipped)
+        # A loop that adds nobody has not tried, and so has no failures. The agent drops out if every patient fails.
+        elif self.is_evaluation:
+            self._send_request("add_unlabeled", skipped.astype("<u4").tobytes())
+        else:
+            self._add_clipped_sum(skipped, [np.zeros(weight.size) for weight in self.weights.values()])
 
     def _send_request(self, operation: str, payload: bytes | memoryview = b"", **fields: object) -> None:
         if self._is_closed:
@@ -168,74 +228,51 @@ class Round:
                 self._is_lost = True
 
     def _submit(self) -> bool:
-        """Return whether the agent got the whole update in time."""
-        # A caller that saw is_expired may have stopped early, and a partial sum depends on timing.
-        self._is_lost = self.is_expired
-        self._send_request("finish")
+        """Return whether the agent got every patient in time."""
+        # A caller that saw is_expired may have stopped early, so its other patients are unfinished and not skipped.
+        if not self.is_expired:
+            self._add_skipped_patients()
         self._is_closed = True
-        return not self._is_lost
+        try:
+            return not self._study._connection.send_request("finish")[0]["is_expired"]
+        except AgentUnavailableError:
+            return False
 
 
 class Study:
     """A session with the agent. Use it in a `with` statement, and iterate over it once to take part."""
 
     def __init__(
-        self, name: str, tokens: Iterable[str], evaluation_tokens: Iterable[str] | None, path: str, timeout: float
+        self, name: str, token_lines: dict[str, bytes], path: str, timeout: float, start_fields: Header
     ) -> None:
         self.name = name
         self.result: StudyResult | None = None
-        # The time that a round needs. Set it before iterating, from synthetic inputs and public values. The agent
-        # refuses a value above max_training_seconds, and drops out, uncharged, of an attempt that has less time left.
-        # A sampling_rate below 1 requires it, unless min_training_seconds leaves a second for each sampled patient.
-        self.training_seconds = 0.0
-        self._socket_path, self._reconnect_timeout = path, timeout
+        self._socket_path, self._reconnect_timeout, self._start_fields = path, timeout, start_fields
         # Each connection resolves the tokens again, because a restore of the ledger can change their indexes.
-        self._token_lines = {"tokens": _encode_tokens("tokens", tokens)}
-        if evaluation_tokens is not None:
-            self._token_lines["evaluation_tokens"] = _encode_tokens("evaluation_tokens", evaluation_tokens)
+        self._token_lines = token_lines
         self._is_started = self._is_closed = False
         self._connection = Connection(path)
         try:
             self._description = self._open_study()
             try:
-                self._resolve_cohorts()
+                self._resolve_tokens()
             except AgentUnavailableError as error:
                 self._reconnect(error)
         except BaseException:
             self.close()
             raise
-        self._shapes = MappingProxyType({name: tuple(shape) for name, shape in self._description["tensors"]})
-
-    @property
-    def shapes(self) -> Mapping[str, tuple[int, ...]]:
-        """The study's tensors, in order of name."""
-        return self._shapes
-
-    @property
-    def round_count(self) -> int:
-        return int(self._description["round_count"])
-
-    @property
-    def clip_norm(self) -> float:
-        return float(self._description["clip_norm"])
-
-    @property
-    def sampling_rate(self) -> float:
-        return self._get_setting("sampling_rate")
-
-    @property
-    def min_training_seconds(self) -> float:
-        """The time that a round allows for training if joining lasts until join_timeout."""
-        return self._get_setting("min_training_seconds")
-
-    @property
-    def max_training_seconds(self) -> float:
-        """The time that a round allows for training if all clients join at once."""
-        return self._get_setting("max_training_seconds")
-
-    @property
-    def evaluation_task(self) -> Literal["binary", "multiclass", "regression"] | None:
-        return self._description.get("evaluation_task")
+        fields = self._description
+        # The study's tensors, in order of name.
+        self.shapes = MappingProxyType({name: tuple(shape) for name, shape in fields["tensors"]})
+        self.round_count: int = fields["round_count"]
+        self.clip_norm: float = fields["clip_norm"]
+        self.sampling_rate: float = fields["sampling_rate"]
+        # The time that a round allows for training if joining lasts until join_timeout, and if it closes at once.
+        self.min_training_seconds: float = fields["min_training_seconds"]
+        self.max_training_seconds: float = fields["max_training_seconds"]
+        self.evaluation_task: Literal["binary", "multiclass", "regression"] | None = fields.get("evaluation_task")
+        # The values of each attribute of the study file's `evaluation.group_by`.
+        self.evaluation_groups = {item["attribute"]: item["values"] for item in fields.get("evaluation_groups") or ()}
 
     def __enter__(self) -> Self:
         return self
@@ -275,37 +312,39 @@ class Study:
                     submitted_attempt_count += 1
                     _logger.info("%s: submitted round %d of %d", self.name, current.number, self.round_count)
                 else:
-                    _logger.warning("%s: missed round %d: it expired or the agent stopped", self.name, current.number)
+                    message = "%s: round %d reached its deadline, or lost the agent, with %d patients unfinished"
+                    _logger.warning(message, self.name, current.number, current._count_unfinished_patients())
             self.result = StudyResult(response[0]["end"], submitted_attempt_count)
         finally:
             self.close()
 
-    def _get_setting(self, name: str) -> float:
-        if name not in self._description:
-            raise AgentError(f"the agent does not report {name}: upgrade it to the release of this package")
-        return float(self._description[name])
+    def _encode_groups(self, groups: Sequence[Mapping[str, str]]) -> NDArray[np.int32]:
+        """Return the index of each patient's value of each attribute, or -1 if it is missing or undeclared."""
+        declared = self.evaluation_groups
+        encoded = np.empty((len(groups), len(declared)), np.int32)
+        for column, (attribute, values) in enumerate(declared.items()):
+            indexes: dict[object, int] = {value: index for index, value in enumerate(values)}
+            encoded[:, column] = [indexes.get(patient.get(attribute), -1) for patient in groups]
+        return encoded
 
     def _open_study(self) -> Header:
         return self._connection.send_request("open", protocol_version=PROTOCOL_VERSION, study=self.name)[0]
 
-    def _resolve_cohorts(self) -> None:
+    def _resolve_tokens(self) -> None:
         """The agent decodes the tokens, so two spellings of one are the same patient."""
-        cohorts = []
+        groupings = []
         for argument_name, lines in self._token_lines.items():
             try:
-                cohorts.append(_Cohort(np.frombuffer(self._connection.send_request("resolve", lines)[1], "<u4")))
+                groupings.append(Grouping(np.frombuffer(self._connection.send_request("resolve", lines)[1], "<u4")))
             except AgentError as error:
                 raise type(error)(f"{argument_name}: {error}") from None
-        self._training_cohort, self._evaluation_cohort = cohorts[0], cohorts[-1]
+        # By is_evaluation.
+        self._groupings = {False: groupings[0], True: groupings[-1]}
 
     def _start_training(self) -> None:
-        training, evaluation = self._training_cohort.ledger_indexes, self._evaluation_cohort.ledger_indexes
-        self._connection.send_request(
-            "start",
-            training.tobytes() + evaluation.tobytes(),
-            patient_count=len(training),
-            training_seconds=self.training_seconds,
-        )
+        training, evaluation = (grouping.ledger_indexes for grouping in self._groupings.values())
+        payload = training.tobytes() + evaluation.tobytes()
+        self._connection.send_request("start", payload, patient_count=len(training), **self._start_fields)
 
     def _await_round(self) -> tuple[Header, bytearray]:
         reported_cause = None
@@ -333,7 +372,7 @@ class Study:
                 self._connection = Connection(self._socket_path)
                 if self._open_study() != self._description:
                     raise AgentError(f"the agent now has a different study named {self.name!r}")
-                self._resolve_cohorts()
+                self._resolve_tokens()
                 if self._is_started:
                     self._start_training()
                 return
@@ -347,6 +386,8 @@ def open_study(
     tokens: Iterable[str],
     *,
     evaluation_tokens: Iterable[str] | None = None,
+    training_seconds: float | None = None,
+    skip_unsampled: bool = False,
     socket_path: str | os.PathLike[str] | None = None,
     reconnect_timeout_seconds: float = 300,
 ) -> Study:
@@ -356,10 +397,20 @@ def open_study(
         name: The study's name.
         tokens: The patient token of each row, as text. The hospital must have enrolled them all.
         evaluation_tokens: The same for the rows of evaluation rounds. The default is `tokens`.
+        training_seconds: The time from the start of a round to its deadline. The upload waits for the deadline however
+            early the round ends, so declare about three times what a round needs. The agent has a default.
+        skip_unsampled: Whether a round lists only the sampled patients. That saves computation with a sampling_rate
+            below 1, but a late round is then charged, and uploads only noise.
         socket_path: The agent's socket. The default is $POMONA_AGENT_SOCKET.
         reconnect_timeout_seconds: How long to wait for an agent that stops during the study.
     """
     path = socket_path or os.environ.get(SOCKET_VARIABLE)
     if not path:
         raise ValueError(f"pass socket_path or set {SOCKET_VARIABLE} to the socket that 'pomona agent check' shows")
-    return Study(name, tokens, evaluation_tokens, os.fspath(path), reconnect_timeout_seconds)
+    if training_seconds is not None and not 0 < training_seconds < math.inf:
+        raise ValueError(f"training_seconds is {training_seconds}, expected a finite value above 0")
+    start_fields = {"training_seconds": float(training_seconds or 0), "skip_unsampled": bool(skip_unsampled)}
+    token_lines = {"tokens": _encode_tokens("tokens", tokens)}
+    if evaluation_tokens is not None:
+        token_lines["evaluation_tokens"] = _encode_tokens("evaluation_tokens", evaluation_tokens)
+    return Study(name, token_lines, os.fspath(path), reconnect_timeout_seconds, start_fields)

@@ -1,7 +1,7 @@
-"""Records a plain call on synthetic rows as two programs of allowlisted operations: the model's and the loss's.
+"""Records a plain call for a fictitious patient as a program of allowlisted operations.
 
-No such operation passes a value of a row or of a weight to Python. So the call would run the same operations for any
-rows of that shape, and a batch runs the programs instead of the caller's code.
+No such operation passes a value of a record or of a weight to Python. So the call would run the same operations for any
+patient with those shapes, and a batch runs the program instead of the caller's code.
 """
 
 import dis
@@ -29,11 +29,10 @@ from pomona._allowlist import (
     VectorizationError,
 )
 from pomona._decompositions import call_decomposed, is_fused
-from pomona._keywords import restore_keywords
+from pomona._isolation import PatientRunner, restore_keywords
+from pomona._patients import copy_patient
 from pomona._randomness import detect_entropy_use, hash_generators
 from pomona._references import is_program_code
-from pomona._replica import Replica, has_gradient_hooks
-from pomona._rows import Rows
 from pomona._state import has_plain_storage
 from pomona._weights import share_memory
 
@@ -59,10 +58,15 @@ class Operation(NamedTuple):
 
 @dataclass
 class Program:
+    """Its inputs are the trainable parameters, and then the tensors of one patient."""
+
     inputs: list[Value] = field(default_factory=list)
     constants: dict[Value, torch.Tensor] = field(default_factory=dict)
     operations: list[Operation] = field(default_factory=list)
     outputs: list[Value] = field(default_factory=list)
+    output_structure: TreeSpec | None = None
+    # The memory that one patient's forward pass allocates.
+    activation_bytes: int = 0
 
     @cached_property
     def expired_indexes(self) -> list[list[int]]:
@@ -74,16 +78,6 @@ class Program:
             expired_indexes.append(list(indexes - needed_indexes))
             needed_indexes |= indexes
         return expired_indexes[::-1]
-
-
-class Trace(NamedTuple):
-    # It maps the trainable parameters and the input columns to the leaves of the outputs.
-    model: Program
-    # It maps the leaves of the pair (outputs, targets) to a scalar.
-    loss: Program
-    pair_structure: TreeSpec
-    # The indexes of the outputs that get a gradient.
-    differentiated_indexes: list[int]
 
 
 def map_arguments(function: Callable[[Any], Any], value: Any) -> Any:
@@ -104,16 +98,18 @@ class _Binding(NamedTuple):
     value: Value
 
 
-class _DispatchMonitor(TorchDispatchMode):  # type: ignore[no-untyped-call]
+class KernelMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False  # True would import torch._dynamo, which takes seconds.
+
+
+class _DispatchMonitor(KernelMode):  # type: ignore[no-untyped-call]
     """Detects a kernel that no recorded call started, as those of TorchScript or of an extension."""
 
     def __init__(self, tracer: "_Tracer") -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._tracer = tracer
-
-    @classmethod
-    def _should_skip_dynamo(cls) -> bool:
-        return False  # True would import torch._dynamo, which takes seconds.
 
     def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         if self._tracer.call_depth == 0:
@@ -134,17 +130,18 @@ class _Tracer(TorchFunctionMode):
         # The values that depend on no input.
         self._fixed_values: set[Value] = set()
 
-    def record_call(self, function: Callable[..., Any], *arguments: Any) -> Any:
+    def record_call(self, function: Callable[..., Any], *arguments: Any) -> Program:
         try:
             with disable_saved_tensors_hooks("activation checkpointing is used"), _DispatchMonitor(self), self:
                 result = function(*arguments)
         finally:
             if self.rejections:
                 raise VectorizationError(self.rejections[0])
-        if not all(isinstance(leaf, torch.Tensor) for leaf in tree_leaves(result)):
-            raise VectorizationError("an output is not a tensor")
-        self.program.outputs = [self._find_value(leaf) for leaf in tree_leaves(result)]
-        return result
+        leaves, self.program.output_structure = tree_flatten(result)
+        self.program.outputs = [self._find_value(leaf) for leaf in leaves]
+        storages = {binding.tensor.untyped_storage() for binding in self._bindings.values()} - self._state_storages
+        self.program.activation_bytes = sum(storage.nbytes() for storage in storages)
+        return self.program
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         keywords = restore_keywords(function, keywords)
@@ -169,7 +166,7 @@ class _Tracer(TorchFunctionMode):
             return self._trace_fused_function(function, types, arguments, keywords)
         if function in READING_FUNCTIONS:
             if self._find_value(arguments[0]) not in self._fixed_values:
-                raise VectorizationError("passes a value of a row or of a weight to Python")
+                raise VectorizationError("passes a value of a record or of a weight to Python")
             return function(*arguments, **keywords)
         if (entry := ALLOWLIST.get(function)) is None or keywords.get("out") is not None:
             raise VectorizationError("is not on the allowlist of batched operations")
@@ -278,18 +275,19 @@ def _may_handle_exception(code: CodeType, offset: int) -> bool:
 
 
 class CallTracer:
-    """Traces the calls of a replica that has weights."""
+    """Traces the loss, or else the metrics, of a runner that has weights."""
 
-    def __init__(self, replica: Replica) -> None:
-        self._replica, parameters = replica, replica.parameters.values()
-        with replica.isolate_call(0):
-            if replica.has_derived_state:
+    def __init__(self, runner: PatientRunner, is_training: bool) -> None:
+        self._runner, self._is_training, self._mode = runner, is_training, runner.modes[is_training]
+        parameters = runner.parameters.values()
+        with runner.isolate_call(is_training, 0):
+            if self._mode.has_derived_state:
                 raise VectorizationError(
                     "a module's train() or eval() uses tensors, or a NumPy array views a parameter"
                 )
-            if any(map(has_gradient_hooks, parameters)):
+            if any(item._backward_hooks or item._post_accumulate_grad_hooks for item in parameters):
                 raise VectorizationError("a parameter has a gradient hook")
-            tensors = [tensor for tensor in replica.tensors if has_plain_storage(tensor)]
+            tensors = [tensor for tensor in self._mode.tensors if has_plain_storage(tensor)]
             self._storages = {tensor.untyped_storage() for tensor in tensors}
             self._constants = {
                 id(tensor): tensor.detach().clone()
@@ -297,32 +295,16 @@ class CallTracer:
                 if tensor.is_leaf and not any(share_memory(tensor, parameter) for parameter in parameters)
             }
 
-    def trace_call(self, rows: Rows) -> Trace:
-        """Raise an exception, usually VectorizationError, unless a batch can compute patients with such rows."""
-        replica, parameters = self._replica, list(self._replica.parameters.values())
-        with replica.isolate_call(0):
-            inputs, targets = rows.copy_pair(torch.device("cpu"))
-            if detect_entropy_use(lambda: replica.compute_loss(replica.call_model(inputs), targets)):
-                raise VectorizationError("the model or loss_function creates a random generator without a seed")
-        with replica.isolate_call(0):
-            digest = hash_generators(replica.generators)
-            inputs, targets = rows.copy_pair(torch.device("cpu"))
-            model_tracer = _Tracer([*parameters, *tree_leaves(inputs)], self._constants, self._storages)
-            outputs = model_tracer.record_call(replica.call_model, inputs)
-            leaves, structure = tree_flatten((outputs, targets))
-            loss_tracer = _Tracer(leaves, self._constants, self._storages)
-            # In place, the loss function could modify an output whose gradient is requested below.
-            edges = {
-                index: torch.autograd.graph.get_gradient_edge(leaf)
-                for index, leaf in enumerate(leaves)
-                if leaf.requires_grad and replica.is_training
-            }
-            loss = loss_tracer.record_call(replica.compute_loss, outputs, targets)
-            if hash_generators(replica.generators) != digest:
-                raise VectorizationError("the model or loss_function uses a random generator of NumPy or Python")
-            indexes = []
-            if replica.is_training:
-                sources: list[Any] = [*edges.values(), *parameters]
-                gradients = torch.autograd.grad(loss, sources, allow_unused=True)
-                indexes = [index for index, gradient in zip(edges, gradients, strict=False) if gradient is not None]
-        return Trace(model_tracer.program, loss_tracer.program, structure, indexes)
+    def trace_call(self, example: Any) -> Program:
+        """Raise an exception, usually VectorizationError, unless a batch can compute patients with these shapes."""
+        runner, is_training = self._runner, self._is_training
+        with runner.isolate_call(is_training, 0):
+            if detect_entropy_use(lambda: runner.call_function(is_training, copy_patient(example))):
+                raise VectorizationError("the model or the loss creates a random generator without a seed")
+        with runner.isolate_call(is_training, 0):
+            digest, patient = hash_generators(self._mode.generators), copy_patient(example)
+            tracer = _Tracer([*runner.parameters.values(), *tree_leaves(patient)], self._constants, self._storages)
+            program = tracer.record_call(runner.call_function, is_training, patient)
+            if hash_generators(self._mode.generators) != digest:
+                raise VectorizationError("the model or the loss uses a random generator of NumPy or Python")
+        return program

@@ -1,214 +1,357 @@
-"""Runs the traced programs for a batch of patients under vmap, which keeps every operation from mixing slots.
+"""Runs a traced program under vmap, for a batch with one patient in each slot. No operation can mix the slots.
 
-A slot holds one row if the model treats rows independently, and otherwise all of one patient's rows. The loss function
-always receives all of one patient's outputs.
-
-PyTorch's rounding depends on its operands' shapes, so batches are padded: the model runs on one of the checked sizes of
-a BatchFormat, and the loss function on a number of patients that is fixed by their row count.
+Each trainable parameter is expanded over the slots, so autograd alone would give its gradient for each slot. That is
+correct for any use of a parameter, but slow for a large one. So linear layers, convolutions and embeddings instead run
+once for the whole batch with the shared weight, and their per-slot gradients are derived from their inputs and their
+output gradients.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
-from itertools import groupby
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
+from torch._C._functorch import _add_batch_dim, _remove_batch_dim, is_batchedtensor, maybe_current_level
+from torch._functorch.pyfunctorch import temporarily_pop_interpreter_stack
+from torch.autograd.graph import GradientEdge, get_gradient_edge
 from torch.func import vmap
+from torch.nn import functional
+from torch.utils._pytree import tree_map, tree_unflatten
 
-from pomona._clipping import Gradient, Segment
+from pomona._allowlist import VectorizationError
+from pomona._clipping import DeferredGradient, Gradient, SparseGradient
 from pomona._gradient_forms import merge_gradients
-from pomona._layers import Failure, ProgramInterpreter, SharedParameter
 from pomona._randomness import BatchStreams
-from pomona._rows import Rows
-from pomona._tracing import Program, Trace
+from pomona._tracing import Program, Value, map_arguments
 from pomona._weights import Tensors
 
+# With a multiple of two SIMD vectors, no patient is in a kernel's scalar remainder loop. That loop rounds differently
+# for so few values that a check would miss it, so a smaller batch is padded to this many slots.
+MIN_SLOT_COUNT = 32
+# Below this many multiplications for each slot, oneDNN's call overhead exceeds its gain. The choice ignores the batch
+# size, so that all sizes round alike.
+_MIN_ONEDNN_MULTIPLICATION_COUNT = 1 << 13
+# A layer skips the padding only with this many outputs for each slot, so that the check of its rounding has enough.
+_MIN_SKIPPING_OUTPUT_COUNT = 64
+_HAS_ONEDNN = torch.backends.mkldnn.is_available() and torch.backends.cpu.get_cpu_capability() == "AVX512"  # type: ignore[no-untyped-call]
 
-class BatchFormat(NamedTuple):
-    batch_size: int
-    rows_per_slot: int
-    # The number of patients in one vectorized call of the loss function, by each one's slot count.
-    loss_group_sizes: Mapping[int, int]
-    # Smaller batch sizes that give the same bits, for a batch that is not full.
-    reduced_sizes: tuple[int, ...] = ()
+
+class SharedParameter(NamedTuple):
+    name: str
+    # The weight that all slots share. It requires a gradient, so that a layer's output always has one.
+    value: torch.Tensor
+
+
+class LayerCall(NamedTuple):
+    """One use of a parameter, whose per-slot gradient is a function of the gradient at `output`."""
+
+    name: str
+    output: GradientEdge
+    compute_gradient: Callable[[torch.Tensor], Gradient]
+
+
+class Failure(NamedTuple):
+    # The type of the exception that a plain call raises, and whether it does so, for each slot.
+    cause: str
+    has_failed: torch.Tensor
+
+
+def _multiply_transposed(inputs: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
+    result: torch.Tensor = torch.ops.mkldnn._linear_pointwise(inputs.contiguous(), weight, bias, "none", [], "")
+    return result
+
+
+class _OneDNNLinear(torch.autograd.Function):
+    """`functional.linear` through oneDNN, which uses AVX-512 on processors where PyTorch's default BLAS does not."""
+
+    @staticmethod
+    def forward(context: Any, inputs: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
+        context.weight = weight.detach().contiguous()
+        return _multiply_transposed(inputs, context.weight, None if bias is None else bias.contiguous())
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, None, None]:
+        is_needed = context.needs_input_grad[0]
+        return _multiply_transposed(gradients[0], context.weight.T, None) if is_needed else None, None, None
+
+
+def _sum_rows(values: torch.Tensor) -> torch.Tensor:
+    return values[:, 0] if values.shape[1] == 1 else values.sum(dim=1)
+
+
+def _extract_patches(inputs: torch.Tensor, kernel_shape: Sequence[int], *options: Sequence[int]) -> torch.Tensor:
+    """Return a view of a convolution's patches, with dimensions (row, *output position, *kernel position, channel)."""
+    strides, paddings, dilations = options
+    if any(paddings):
+        inputs = functional.pad(inputs, [padding for padding in reversed(paddings) for _ in range(2)])
+    # With the channels last, copying a patch reads long contiguous runs.
+    inputs = inputs.movedim(1, -1).contiguous().movedim(-1, 1)
+    for dimension, (size, stride, dilation) in enumerate(zip(kernel_shape, strides, dilations, strict=True), 2):
+        inputs = inputs.unfold(dimension, (size - 1) * dilation + 1, stride)[..., ::dilation]
+    return inputs.movedim(1, -1)
+
+
+class ProgramInterpreter:
+    """Create it inside vmap. A handler returns NotImplemented to leave a call to vmap.
+
+    `parameters` is keyed by the id of each expanded parameter. Without `streams`, dropout keeps every value. Large
+    layers compute only the first `active_count` slots, and give zeros for the others.
+    """
+
+    def __init__(
+        self, parameters: dict[int, SharedParameter], batch_size: int, active_count: int, streams: BatchStreams | None
+    ) -> None:
+        self._parameters, self._streams = parameters, streams
+        self._batch_size, self._active_count = batch_size, active_count
+        self._level: Any = maybe_current_level()
+        self.calls: list[LayerCall] = []
+        self.failures: list[Failure] = []
+
+    def run_program(self, program: Program, inputs: Sequence[torch.Tensor]) -> list[torch.Tensor]:
+        tensors = {value.index: tensor for value, tensor in zip(program.inputs, inputs, strict=True)}
+        tensors |= {value.index: tensor for value, tensor in program.constants.items()}
+
+        def resolve_argument(argument: Any) -> Any:
+            return tensors[argument.index] if type(argument) is Value else argument
+
+        for (call, values, is_grad_enabled), expired in zip(program.operations, program.expired_indexes, strict=True):
+            arguments, keywords = map_arguments(resolve_argument, (call.arguments, call.keywords))
+            with torch.set_grad_enabled(is_grad_enabled):
+                handler = _HANDLERS.get(call.function)
+                result = handler(self, *arguments, **keywords) if handler else NotImplemented
+                if result is NotImplemented:
+                    result = call.function(*arguments, **keywords)
+            for value, tensor in zip(values, [result] if isinstance(result, torch.Tensor) else result, strict=True):
+                if tensor.shape != value.shape or tensor.dtype != value.dtype:
+                    raise VectorizationError(f"{call.function.__name__} gives another shape or dtype in a batch")
+                tensors[value.index] = tensor
+            for index in expired:
+                del tensors[index]
+        return [tensors[value.index] for value in program.outputs]
+
+    def _replace_invalid(self, values: torch.Tensor, is_valid: torch.Tensor, error: type[Exception]) -> torch.Tensor:
+        """Record the slots for which a plain call raises `error`, and give them valid values."""
+        has_failed = ~self._unwrap_slots(is_valid).reshape(self._batch_size, -1).all(1)
+        self.failures.append(Failure(error.__name__, has_failed))
+        return torch.where(is_valid, values, 0)
+
+    def _unwrap_slots(self, tensor: torch.Tensor) -> torch.Tensor:
+        """Return all slots' values of `tensor`, with the slot as first dimension."""
+        return _remove_batch_dim(tensor, self._level, self._batch_size, 0)
+
+    def _wrap_slots(self, tensor: torch.Tensor, slot_shape: Sequence[int]) -> torch.Tensor:
+        """`tensor` may lack the last slots."""
+        if len(slots := tensor.view(-1, *slot_shape)) < self._batch_size:
+            slots = torch.cat([slots, slots.new_zeros(()).expand(self._batch_size - len(slots), *slot_shape)])
+        return _add_batch_dim(slots, 0, self._level)
+
+    def _select_slots(self, input: torch.Tensor, output_count: int) -> torch.Tensor:
+        """Return the slots of `input` that a layer with `output_count` values for each of them must compute."""
+        is_skipping = self._active_count < self._batch_size and output_count >= _MIN_SKIPPING_OUTPUT_COUNT
+        return self._unwrap_slots(input)[: self._active_count] if is_skipping else self._unwrap_slots(input)
+
+    def _get_shared_values(self, *tensors: torch.Tensor | None) -> list[Any] | None:
+        """Return the value of each tensor that all slots share, or None if one may differ between slots."""
+        values = [self._parameters[id(item)].value if id(item) in self._parameters else item for item in tensors]
+        return None if any(value is not None and is_batchedtensor(value) for value in values) else values
+
+    def _record_call(
+        self, parameter: torch.Tensor | None, outputs: torch.Tensor, compute: Callable[[torch.Tensor], Gradient]
+    ) -> None:
+        if id(parameter) in self._parameters and outputs.requires_grad:
+            self.calls.append(LayerCall(self._parameters[id(parameter)].name, get_gradient_edge(outputs), compute))
+
+    def _run_linear(self, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None = None) -> Any:
+        is_usual = weight.ndim == 2 and (bias is None or bias.shape == weight.shape[:1])
+        if not is_usual or weight.dtype != torch.float32 or (shared := self._get_shared_values(weight, bias)) is None:
+            return NotImplemented
+        output_count, input_count = weight.shape
+        slots = self._select_slots(input, input.numel() // input_count * output_count)
+        rows, batch_size = slots.reshape(-1, input_count), len(slots)
+        with temporarily_pop_interpreter_stack():
+            if _HAS_ONEDNN and input.numel() * output_count >= _MIN_ONEDNN_MULTIPLICATION_COUNT:
+                outputs = _OneDNNLinear.apply(rows, *shared)  # type: ignore[no-untyped-call]
+            else:
+                outputs = functional.linear(rows, *shared)
+        inputs, shape = rows.detach().view(batch_size, -1, input_count), (batch_size, -1, output_count)
+        self._record_call(weight, outputs, lambda gradients: DeferredGradient(gradients.reshape(shape), inputs))
+        self._record_call(bias, outputs, lambda gradients: _sum_rows(gradients.reshape(shape)))
+        return self._wrap_slots(outputs, (*input.shape[:-1], output_count))
+
+    def _run_convolution(
+        self,
+        input: torch.Tensor,
+        weight: torch.Tensor,
+        bias: torch.Tensor | None = None,
+        stride: Any = 1,
+        padding: Any = 0,
+        dilation: Any = 1,
+        groups: int = 1,
+    ) -> Any:
+        kernel_shape, rank = weight.shape[2:], weight.ndim - 2
+
+        def expand_option(value: Any) -> list[int]:
+            return [value] * rank if isinstance(value, int) else list(value) * (rank // len(value))
+
+        if padding == "same" and all(size % 2 for size in kernel_shape):
+            padding = [size // 2 * step for size, step in zip(kernel_shape, expand_option(dilation), strict=True)]
+        shared = self._get_shared_values(weight, bias)
+        if shared is None or padding == "same" or input.ndim != weight.ndim:
+            return NotImplemented
+        stride, padding, dilation = map(expand_option, (stride, 0 if padding == "valid" else padding, dilation))
+        slots = self._select_slots(input, len(input) * len(weight))  # Each channel has at least one position.
+        rows, batch_size = slots.flatten(0, 1), len(slots)
+        if rank == 2:
+            # In this layout oneDNN needs no reordering, and PyTorch's pooling kernels are vectorized.
+            rows = rows.to(memory_format=torch.channels_last)
+        outputs = torch.convolution(rows, shared[0], shared[1], stride, padding, dilation, False, [0] * rank, groups)
+        row_count, channel_count, position_count = len(input), len(weight), outputs.shape[2:].numel()
+
+        def compute_weight_gradient(gradients: torch.Tensor) -> Gradient:
+            patches = _extract_patches(rows.detach(), kernel_shape, stride, padding, dilation)
+            gradients = gradients.movedim(1, -1).reshape(batch_size, -1, channel_count)
+            if groups == 1:
+                return DeferredGradient(gradients, torch.unflatten(patches, 0, (batch_size, row_count)))
+            patches = patches.reshape(*gradients.shape[:2], kernel_shape.numel(), groups, -1)
+            products = torch.einsum("srgo,srkgi->sgoik", torch.unflatten(gradients, 2, (groups, -1)), patches)
+            return products.reshape(batch_size, *shared[0].shape)
+
+        self._record_call(weight, outputs, compute_weight_gradient)
+        bias_shape = (batch_size, row_count, channel_count, position_count)
+        self._record_call(bias, outputs, lambda gradients: gradients.reshape(bias_shape).sum(dim=(1, 3)))
+        return self._wrap_slots(outputs, (row_count, *outputs.shape[1:]))
+
+    def _run_embedding(self, input: torch.Tensor, weight: torch.Tensor, padding_idx: int | None) -> torch.Tensor:
+        input = self._replace_invalid(input, (input >= 0) & (input < len(weight)), IndexError)
+        if (shared := self._get_shared_values(weight)) is None:
+            # vmap concatenates tables that differ by slot, and would apply padding_idx only to the first one.
+            values = functional.embedding(input, weight)
+            if padding_idx is None:
+                return values
+            return torch.where((input == padding_idx % len(weight))[..., None], values.detach(), values)
+        indexes, table_length = self._unwrap_slots(input).reshape(self._batch_size, -1), len(weight)
+        outputs = functional.embedding(indexes, shared[0])
+
+        def compute_gradient(gradients: torch.Tensor) -> SparseGradient:
+            if padding_idx is not None:
+                gradients = gradients.masked_fill((indexes == padding_idx % table_length)[..., None], 0)
+            return SparseGradient(gradients, indexes.long())
+
+        self._record_call(weight, outputs, compute_gradient)
+        return self._wrap_slots(outputs, (*input.shape, weight.shape[1]))
+
+    def _run_group_norm(self, input: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
+        """Under vmap, it does not support the channels-last layout of a convolution's result."""
+        return functional.group_norm(input.contiguous(), *arguments, **options)
+
+    def _run_one_hot(self, tensor: torch.Tensor, class_count: int) -> torch.Tensor:
+        classes = self._replace_invalid(tensor, (tensor >= 0) & (tensor < class_count), RuntimeError)
+        return (classes[..., None] == torch.arange(class_count)).long()
+
+    def _run_gather(self, input: torch.Tensor, dimension: int, index: torch.Tensor) -> torch.Tensor:
+        is_valid = (index >= 0) & (index < input.shape[dimension])
+        return torch.gather(input, dimension, self._replace_invalid(index, is_valid, RuntimeError))
+
+    def _check_classes(self, input: torch.Tensor, target: torch.Tensor, ignore_index: int) -> torch.Tensor:
+        if target.is_floating_point():
+            return target
+        classes, class_count = target.long(), input.shape[min(input.ndim - 1, 1)]
+        is_valid = (classes >= 0) & (classes < class_count) | (classes == ignore_index)
+        return self._replace_invalid(classes, is_valid, IndexError)
+
+    def _run_cross_entropy(self, input: torch.Tensor, target: torch.Tensor, **options: Any) -> torch.Tensor:
+        return functional.cross_entropy(input, self._check_classes(input, target, options["ignore_index"]), **options)
+
+    def _run_nll_loss(self, input: torch.Tensor, target: torch.Tensor, **options: Any) -> torch.Tensor:
+        return functional.nll_loss(input, self._check_classes(input, target, options["ignore_index"]), **options)
+
+    def _run_binary_cross_entropy(self, input: torch.Tensor, target: torch.Tensor, **options: Any) -> torch.Tensor:
+        input, target = (
+            self._replace_invalid(item, (item >= 0) & (item <= 1), RuntimeError) for item in (input, target)
+        )
+        return functional.binary_cross_entropy(input, target, **options)
+
+    def _run_binary_cross_entropy_with_logits(
+        self, input: torch.Tensor, target: torch.Tensor, reduction: str, **weights: torch.Tensor | None
+    ) -> torch.Tensor:
+        """vmap differentiates a decomposition, whose gradient is not finite at an infinite logit."""
+        operands: dict[str, Any] = {
+            name: self._unwrap_slots(tensor.expand(input.shape)).contiguous()
+            for name, tensor in {"input": input, "target": target, **weights}.items()
+            if tensor is not None
+        }
+        with temporarily_pop_interpreter_stack():
+            losses = functional.binary_cross_entropy_with_logits(**operands, reduction="none")
+        losses = self._wrap_slots(losses, input.shape)
+        return losses if reduction == "none" else losses.sum() if reduction == "sum" else losses.mean()
+
+    def _run_dropout(self, input: torch.Tensor, p: float, spatial_rank: int) -> torch.Tensor:
+        """The last `spatial_rank` dimensions share one mask value."""
+        shape = (*input.shape[: input.ndim - spatial_rank], *[1] * spatial_rank)
+        if self._streams is None:
+            mask = torch.ones(self._batch_size, math.prod(shape))
+        else:
+            mask = self._streams.draw_mask(self._batch_size, math.prod(shape), p)
+        return input * self._wrap_slots(mask.to(input.dtype), shape)
+
+
+_HANDLERS: dict[Any, Callable[..., Any]] = {
+    functional.linear: ProgramInterpreter._run_linear,
+    functional.conv1d: ProgramInterpreter._run_convolution,
+    functional.conv2d: ProgramInterpreter._run_convolution,
+    functional.conv3d: ProgramInterpreter._run_convolution,
+    functional.embedding: ProgramInterpreter._run_embedding,
+    functional.group_norm: ProgramInterpreter._run_group_norm,
+    functional.one_hot: ProgramInterpreter._run_one_hot,
+    torch.gather: ProgramInterpreter._run_gather,
+    functional.cross_entropy: ProgramInterpreter._run_cross_entropy,
+    functional.nll_loss: ProgramInterpreter._run_nll_loss,
+    functional.binary_cross_entropy: ProgramInterpreter._run_binary_cross_entropy,
+    functional.binary_cross_entropy_with_logits: ProgramInterpreter._run_binary_cross_entropy_with_logits,
+    functional.dropout: ProgramInterpreter._run_dropout,
+}
 
 
 class BatchResult(NamedTuple):
-    segments: list[Segment]
-    # These two have one value for each patient. A patient is not included if a plain call raises an exception.
-    losses: torch.Tensor
-    is_included: torch.Tensor
-    # The number of those patients, by the exception's type.
-    failure_counts: dict[str, int]
-    # The pair (outputs, targets), with the slot as first dimension.
-    pair: Rows
-    rows_per_slot: int
-    # One for each trainable parameter, in training.
+    # The function's result, with the slot as first dimension of each tensor.
+    outputs: Any
+    # In training, one for each trainable parameter.
     gradients: list[Gradient]
-
-
-class LossResult(NamedTuple):
-    losses: torch.Tensor
-    # For each output that gets a gradient, with dimensions (patient, slot).
-    gradients: Sequence[torch.Tensor]
     failures: list[Failure]
 
 
-def _pad_tensor(tensor: torch.Tensor, length: int) -> torch.Tensor:
-    """Return a contiguous copy that repeats the last entry, because zeros could be an invalid input."""
-    return tensor.detach().index_select(0, torch.arange(length).clamp_(max=len(tensor) - 1)).contiguous()
+def run_batch(
+    program: Program, is_training: bool, weights: Tensors, columns: list[torch.Tensor], streams: BatchStreams | None
+) -> BatchResult:
+    """`columns` has the patients' tensors, with the slot as first dimension. No value of theirs makes this raise."""
+    active_count, batch_size = len(columns[0]), max(len(columns[0]), MIN_SLOT_COUNT)
+    if active_count < batch_size:
+        columns = [column[torch.arange(batch_size).clamp(max=active_count - 1)] for column in columns]
+    interpreters: list[ProgramInterpreter] = []
 
+    def run_slot(inputs: list[torch.Tensor]) -> list[torch.Tensor]:
+        parameters = {id(item): SharedParameter(*pair) for item, pair in zip(inputs, shared.items(), strict=False)}
+        interpreters.append(ProgramInterpreter(parameters, batch_size, active_count, streams))
+        return interpreters[0].run_program(program, inputs)
 
-def _find_segments(slot_counts: Sequence[int]) -> list[Segment]:
-    segments, first_slot = [], 0
-    for slot_count, group in groupby(slot_counts):
-        segments.append(Segment(first_slot, len(list(group)), slot_count))
-        first_slot += segments[-1].patient_count * slot_count
-    return segments
-
-
-def _run_slots(
-    program: Program, inputs: list[torch.Tensor], shared: Tensors, streams: BatchStreams | None
-) -> tuple[list[torch.Tensor], ProgramInterpreter]:
-    """`inputs` have the slot as first dimension, and start with the expanded form of each tensor of `shared`."""
-    interpreters = []
-
-    def run_slot(slot_inputs: list[torch.Tensor]) -> list[torch.Tensor]:
-        parameters = {id(item): SharedParameter(*pair) for item, pair in zip(slot_inputs, shared.items(), strict=False)}
-        interpreters.append(ProgramInterpreter(parameters, len(inputs[0]), streams))
-        return interpreters[0].run_program(program, slot_inputs)
-
-    return vmap(run_slot)(inputs), interpreters[0]
-
-
-class BatchRunner(NamedTuple):
-    # By a patient's row count.
-    traces: dict[int, Trace]
-    is_training: bool
-
-    def run_batch(
-        self,
-        batch_format: BatchFormat,
-        weights: Tensors,
-        rows: Rows,
-        slot_counts: Sequence[int],
-        streams: BatchStreams | None = None,
-        is_omitted: NDArray[np.bool_] | None = None,
-        is_excluded: NDArray[np.bool_] | None = None,
-    ) -> BatchResult:
-        """`rows` has each patient's rows consecutively, and `slot_counts` has the number of slots that each fills.
-
-        In evaluation, `is_omitted` marks the slots without a label, and each patient must have another. The loss omits
-        them if one of them `is_excluded`, or if the loss of all of the patient's slots fails or is not finite.
-        """
-        sizes, rows_per_slot = (batch_format.batch_size, *batch_format.reduced_sizes), batch_format.rows_per_slot
-        batch_size = min(size for size in sizes if size * rows_per_slot >= rows.row_count)
-        columns = [_pad_tensor(torch.unflatten(item, 0, (-1, rows_per_slot)), batch_size) for item in rows.columns]
-        trace, input_count = self.traces[rows_per_slot], rows.structure.child(0).num_leaves
-        with torch.set_grad_enabled(self.is_training):
-            shared = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
-            expanded = [item.detach().expand(batch_size, *item.shape).requires_grad_() for item in shared.values()]
-            outputs, interpreter = _run_slots(trace.model, expanded + columns[:input_count], shared, streams)
-        pair, failures = Rows(trace.pair_structure, outputs + columns[input_count:]), interpreter.failures
-        full_losses = None
-        if is_omitted is not None:
-            assert is_excluded is not None
-            full_losses = self._compute_full_losses(batch_format, pair, slot_counts, torch.from_numpy(is_excluded))
-            pair, slot_counts, failures = _omit_slots(pair, slot_counts, failures, torch.from_numpy(is_omitted))
-        segments = _find_segments(slot_counts)
-        differentiated = [outputs[index] for index in trace.differentiated_indexes]
-        output_gradients = [torch.zeros(leaf.shape, dtype=leaf.dtype) for leaf in differentiated]
-        losses, model_failure_count = [], len(failures)
-        for segment in segments:
-            group_size = batch_format.loss_group_sizes[segment.slot_count]
-            for part in _split_segment(segment, group_size):
-                result = self.compute_group_losses(pair, rows_per_slot, part, group_size)
-                losses.append(result.losses)
-                for destination, gradient in zip(output_gradients, result.gradients, strict=True):
-                    part.select_slots(destination).copy_(gradient)
-                for cause, has_failed in result.failures:
-                    failures.append(Failure(cause, torch.zeros(batch_size, dtype=torch.bool)))
-                    part.select_slots(failures[-1].has_failed)[:, 0] = has_failed
-        if full_losses is not None:
-            losses = [full_losses.where(full_losses.isfinite(), torch.cat(losses))]
-            has_full_loss = full_losses.isfinite().repeat_interleave(torch.tensor(slot_counts))
-            for failure in failures[model_failure_count:]:
-                failure.has_failed[: len(has_full_loss)] &= ~has_full_loss
-        gradients: list[Gradient] = []
-        if self.is_training:
-            sources: list[Any] = [*expanded, *(call.output for call in interpreter.calls)]
-            derivatives = torch.autograd.grad(differentiated, sources, output_gradients, allow_unused=True)
-            parts: dict[str, list[Gradient]] = defaultdict(list)
+    with torch.set_grad_enabled(is_training):
+        shared = {name: weight.detach().requires_grad_() for name, weight in weights.items()}
+        expanded = [weight.detach().expand(batch_size, *weight.shape).requires_grad_() for weight in weights.values()]
+        outputs, calls = vmap(run_slot)(expanded + columns), interpreters[0].calls
+        parts: dict[str, list[Gradient]] = defaultdict(list)
+        if is_training and outputs[0].requires_grad:
+            sources: list[Any] = [*expanded, *(call.output for call in calls)]
+            derivatives = torch.autograd.grad(outputs[0].sum(), sources, allow_unused=True)
             for name, derivative in zip(weights, derivatives, strict=False):
                 if derivative is not None:
-                    parts[name].append(derivative)
-            for call, derivative in zip(interpreter.calls, derivatives[len(weights) :], strict=True):
+                    parts[name].append(derivative[:active_count])
+            for call, derivative in zip(calls, derivatives[len(weights) :], strict=True):
                 if derivative is not None:
-                    parts[call.name].append(call.compute_gradient(derivative))
-            gradients = [merge_gradients(parts[name], weight.shape) for name, weight in weights.items()]
-        return BatchResult(
-            segments, torch.cat(losses), *_count_failures(failures, slot_counts), pair, rows_per_slot, gradients
-        )
-
-    def _compute_full_losses(
-        self, batch_format: BatchFormat, pair: Rows, slot_counts: Sequence[int], is_excluded: torch.Tensor
-    ) -> torch.Tensor:
-        """Return each patient's loss over all of their slots. It is NaN if it fails or one of them `is_excluded`."""
-        all_losses = []
-        for segment in _find_segments(slot_counts):
-            group_size = batch_format.loss_group_sizes[segment.slot_count]
-            for part in _split_segment(segment, group_size):
-                result = self.compute_group_losses(pair, batch_format.rows_per_slot, part, group_size)
-                is_invalid = part.select_slots(is_excluded).any(dim=1)
-                for _, has_failed in result.failures:
-                    is_invalid |= has_failed
-                all_losses.append(result.losses.masked_fill(is_invalid, torch.nan))
-        return torch.cat(all_losses)
-
-    def compute_group_losses(self, pair: Rows, rows_per_slot: int, segment: Segment, group_size: int) -> LossResult:
-        """`segment` has at most `group_size` patients."""
-        trace = self.traces[segment.slot_count * rows_per_slot]
-        leaves = [_pad_tensor(segment.select_slots(column.detach()), group_size) for column in pair.columns]
-        sources = [leaves[index].requires_grad_() for index in trace.differentiated_indexes]
-        gradients: Sequence[torch.Tensor] = ()
-        with torch.set_grad_enabled(self.is_training):
-            columns = [leaf.flatten(1, 2) if segment.slot_count > 1 else leaf.squeeze(1) for leaf in leaves]
-            (losses,), interpreter = _run_slots(trace.loss, columns, {}, None)
-            if self.is_training:
-                gradients = torch.autograd.grad(losses.sum(), sources, materialize_grads=True)
-        count = segment.patient_count
-        failures = [Failure(cause, has_failed[:count]) for cause, has_failed in interpreter.failures]
-        return LossResult(losses.detach()[:count].float(), [gradient[:count] for gradient in gradients], failures)
-
-
-def _omit_slots(
-    pair: Rows, slot_counts: Sequence[int], failures: Sequence[Failure], is_omitted: torch.Tensor
-) -> tuple[Rows, list[int], list[Failure]]:
-    """A failure in an omitted slot still fails its patient, as in a plain call."""
-    owners, slots = torch.repeat_interleave(torch.tensor(slot_counts)), (~is_omitted).nonzero().flatten()
-    remaining_failures = [
-        Failure(cause, torch.isin(owners[slots], owners[has_failed[: len(owners)]])) for cause, has_failed in failures
-    ]
-    return pair.select_rows(slots), owners[slots].bincount().tolist(), remaining_failures
-
-
-def _split_segment(segment: Segment, max_patient_count: int) -> Iterator[Segment]:
-    for start in range(0, segment.patient_count, max_patient_count):
-        patient_count = min(max_patient_count, segment.patient_count - start)
-        yield Segment(segment.first_slot + start * segment.slot_count, patient_count, segment.slot_count)
-
-
-def _count_failures(failures: Sequence[Failure], slot_counts: Sequence[int]) -> tuple[torch.Tensor, dict[str, int]]:
-    """Return whether each patient is included, and the number of the others by the cause of their first failure."""
-    owners, is_included = (
-        torch.repeat_interleave(torch.tensor(slot_counts)),
-        torch.ones(len(slot_counts), dtype=torch.bool),
-    )
-    counts: dict[str, int] = defaultdict(int)
-    for cause, has_failed in failures:
-        patients = torch.unique(owners[has_failed[: len(owners)]])
-        counts[cause] += int(is_included[patients].sum())
-        is_included[patients] = False
-    return is_included, counts
+                    parts[call.name].append(
+                        tree_map(lambda part: part[:active_count], call.compute_gradient(derivative))
+                    )
+    gradients = [merge_gradients(parts[name], weight.shape) for name, weight in weights.items() if is_training]
+    assert program.output_structure is not None
+    result = tree_unflatten([output.detach()[:active_count] for output in outputs], program.output_structure)
+    return BatchResult(result, gradients, interpreters[0].failures)

@@ -1,156 +1,151 @@
-"""One core's part of a round."""
+"""One worker process's part of a round: batches of patients, and single patients."""
 
-import signal
-import threading
-from collections import Counter
+import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from pomona._processes import use_one_thread
+from pomona._clipping import ClippedSum
+from pomona._isolation import PatientRunner, RestorationError
+from pomona._metrics import encode_metrics
+from pomona._patients import Indexes, PatientTable
+from pomona._planning import BatchPlan
+from pomona._processes import Channel
 from pomona._randomness import BatchStreams, derive_seed
-from pomona._replica import RestorationError
-from pomona._rows import Rows
-from pomona._sequential import SequentialRunner
-from pomona._time_limit import PatientLimit
-from pomona._totals import INVALID_LABEL_CAUSE, NON_FINITE_CAUSE, Total
-from pomona._vectorized import BatchFormat, BatchRunner
-from pomona._watchdog import Watchdog
+from pomona._study import EVALUATED_ROW
+from pomona._vectorized import Failure, run_batch
+from pomona._weights import Tensors
+
+_NON_FINITE_CAUSE = "non-finite gradient"
+_INVALID_METRICS_CAUSE = "invalid metrics"
 
 
-class TableRows(NamedTuple):
-    """Rows of a table that the worker already has, which saves sending them to its process."""
+class Task(NamedTuple):
+    """Patients who share a plan, or else one patient. Each array has one value for each of them."""
 
-    table_id: int
-    row_indexes: NDArray[np.intp]
-
-
-@dataclass
-class Outcome:
-    # The number of patients who count as zero, by cause. An exception's message could quote a record, so the cause is
-    # only its type.
-    zeroed_counts: Counter[str] = field(default_factory=Counter)
-    truncated_count: int = 0
-    # The number of patients who are computed alone because their layout is not that of `example_item`.
-    atypical_count: int = 0
-    # The values that are in no worker's final total: evaluated rows, and the sums of processes that have exited.
-    partial_totals: list[NDArray[Any]] = field(default_factory=list)
-    # The number of patients with `PatientResult.is_loss_split`.
-    split_loss_count: int = 0
-
-    @property
-    def has_exception(self) -> bool:
-        return bool(self.zeroed_counts.keys() - {NON_FINITE_CAUSE, INVALID_LABEL_CAUSE})
-
-    def add_outcome(self, other: "Outcome") -> None:
-        self.zeroed_counts += other.zeroed_counts
-        self.truncated_count += other.truncated_count
-        self.atypical_count += other.atypical_count
-        self.split_loss_count += other.split_loss_count
-        self.partial_totals += other.partial_totals
+    round_number: int
+    # It determines the random streams, together with `stream_ids`.
+    key: bytes
+    is_evaluation: bool
+    # For one patient who is computed alone, these are -1 and 0.
+    plan_index: int
+    batch_size: int
+    patient_indexes: Indexes
+    stream_ids: NDArray[np.uint32]
+    is_sampled: NDArray[np.bool_]
 
 
-def create_exit_outcome(cause: type[Exception], shared_total: NDArray[np.float64]) -> Outcome:
-    """Return the outcome of a patient's call during which the process has ended."""
-    return Outcome(Counter([cause.__name__]), partial_totals=[shared_total.copy()] if shared_total.size else [])
+class Outcome(NamedTuple):
+    """The result of a task, apart from the gradients. Each array but `rows` has one value for each patient."""
+
+    # Why the patient counts as zero, or "". An exception's message could quote a record, so only its type is a cause.
+    causes: NDArray[np.object_]
+    # Before clipping. NaN if the patient has no finite gradient.
+    gradient_norms: NDArray[np.float64]
+    # In evaluation, each patient's number of labeled entries, and all of those entries.
+    row_counts: NDArray[np.intp]
+    rows: NDArray[np.void]
 
 
-def is_patient_failure(error: BaseException, is_worker_process: bool) -> bool:
-    """SystemExit and the like count too, unless a signal handler may have raised `error` to end the program."""
-    if isinstance(error, Exception) or is_worker_process or threading.current_thread() is not threading.main_thread():
-        return True
-    handlers = map(signal.getsignal, signal.valid_signals())
-    has_handler = any(callable(item) and item is not signal.default_int_handler for item in handlers)
-    return not has_handler and not isinstance(error, KeyboardInterrupt)
+def create_outcome(causes: Any, norms: ArrayLike) -> Outcome:
+    """Return an outcome without evaluated rows."""
+    row_counts, rows = np.zeros(len(causes), np.intp), np.empty(0, EVALUATED_ROW)
+    return Outcome(np.asarray(causes, object), np.asarray(norms, np.float64), row_counts, rows)
 
 
-@dataclass
-class RoundWorker:
-    """Accumulates patients from `start_round` until `finish_round`."""
+class Worker(NamedTuple):
+    """Everything that a worker process inherits."""
 
-    sequential: SequentialRunner
-    vectorized: BatchRunner | None
-    patient_limit: PatientLimit
-    create_total: Callable[[], Total]
-    # By id, which a fork preserves.
-    tables: dict[int, Rows]
-    watchdog: Watchdog = field(default_factory=Watchdog)
+    runner: PatientRunner
+    # By is_evaluation.
+    cohorts: dict[bool, tuple[PatientTable, list[BatchPlan]]]
+    # Shared memory, which the parent changes only between rounds.
+    round_weights: Tensors
+    clip_norm: float
+    evaluation_task: str
 
-    def start_round(self, weights: dict[str, NDArray[np.float32]], key: bytes) -> None:
-        # The copies have the memory alignment of the weights that the batch formats were checked with.
-        self._weights = {name: torch.tensor(values) for name, values in weights.items()}
-        self._key, self._total, self._has_sequential_weights = key, self.create_total(), False
-        if self.watchdog.shared_state is not None:
-            self._total.use_shared_buffer(self.watchdog.shared_state.total)
+    def serve_tasks(self, channel: Channel) -> None:
+        """Return once the process must compute no further patient."""
+        shapes = [weight.shape for weight in self.round_weights.values()]
+        total = ClippedSum(shapes, self.clip_norm, torch.from_numpy(channel.total))
+        weights: Tensors = {}
+        weights_round = runner_round = 0
+        while True:
+            task: Task = channel.connection.recv()
+            if task.batch_size:
+                if task.round_number != weights_round:
+                    # The copies have the memory alignment of the weights that the plans were checked with.
+                    weights = {name: item.clone() for name, item in self.round_weights.items()}
+                    weights_round = task.round_number
+                self._add_batch(task, weights, total, channel)
+                continue
+            if task.round_number != runner_round:
+                self.runner.set_weights(self.round_weights, task.is_evaluation)
+                runner_round = task.round_number
+            try:
+                self._add_patient(task, total, channel)
+            except RestorationError:
+                channel.send_result(create_outcome([RestorationError.__name__], [math.nan]), is_last=True)
+                return
 
-    def finish_round(self) -> NDArray[Any]:
-        self.sequential.replica.release_weights()
-        return self._total.get_values()
+    def _add_batch(self, task: Task, weights: Tensors, total: ClippedSum, channel: Channel) -> None:
+        """A batch runs none of the caller's code, so no record makes it raise, block or take more steps."""
+        patients, plans = self.cohorts[task.is_evaluation]
+        plan, count = plans[task.plan_index], len(task.patient_indexes)
+        # The padding repeats the last patient, because zeros could be an invalid input.
+        columns = patients.stack_patients(task.patient_indexes.take(np.arange(task.batch_size), mode="clip"))
+        result = run_batch(plan.loss, True, weights, columns, BatchStreams(task.key, task.stream_ids.tolist()))
+        causes = _find_causes(result.failures, count)
+        with channel.write_total():
+            is_valid, is_sampled = torch.from_numpy(causes == ""), torch.from_numpy(task.is_sampled)
+            norms = total.add_batch(result.gradients, is_valid, is_sampled).numpy()
+            if plan.metrics is None:
+                causes[(causes == "") & ~np.isfinite(norms)] = _NON_FINITE_CAUSE
+                channel.send_result(create_outcome(causes, norms))
+                return
+        result = run_batch(plan.metrics, False, weights, columns, BatchStreams(task.key, task.stream_ids.tolist()))
+        causes = _find_causes(result.failures, count)
+        metrics = encode_metrics(self.evaluation_task, result.outputs, causes == "")
+        causes[(causes == "") & ~metrics.is_valid] = _INVALID_METRICS_CAUSE
+        channel.send_result(Outcome(causes, norms, metrics.row_counts, metrics.rows))
 
-    def add_batch(
-        self,
-        batch_format: BatchFormat,
-        ledger_indexes: list[int],
-        slot_counts: list[int],
-        rows: Rows | TableRows,
-        is_omitted: NDArray[np.bool_] | None = None,
-        is_excluded: NDArray[np.bool_] | None = None,
-    ) -> Outcome:
-        """No record makes a batch raise, so its time does not depend on how many of its patients fail.
+    def _add_patient(self, task: Task, total: ClippedSum, channel: Channel) -> None:
+        """A call that raises counts as zero. Ending the round would reveal such a record without noise."""
+        patient = self.cohorts[task.is_evaluation][0].get_patient(int(task.patient_indexes[0]))
+        seed, norm = derive_seed(task.key, int(task.stream_ids[0])), math.nan
+        result, cause = _call_function(self.runner.compute_gradient, patient, seed)
+        with channel.write_total():
+            if not cause:
+                norm = total.add_gradient(result.gradients, bool(task.is_sampled[0]))
+            if not task.is_evaluation:
+                cause = cause or ("" if math.isfinite(norm) else _NON_FINITE_CAUSE)
+                channel.send_result(create_outcome([cause], [norm]))
+                return
+        fields, cause = _call_function(self.runner.compute_metrics, patient, seed)
+        outcome = create_outcome([cause], [norm])
+        if not cause:
+            metrics = encode_metrics(self.evaluation_task, fields)
+            outcome.causes[~metrics.is_valid] = _INVALID_METRICS_CAUSE
+            outcome = outcome._replace(row_counts=metrics.row_counts, rows=metrics.rows)
+        channel.send_result(outcome)
 
-        Any other error, such as a lack of memory, ends the round: the loop would give these patients other dropout
-        masks and other rounding, and its time was not planned for.
-        """
-        assert self.vectorized is not None
-        streams = BatchStreams(self._key, ledger_indexes, slot_counts)
-        # The format was checked with one intra-op thread.
-        with use_one_thread():
-            result = self.vectorized.run_batch(
-                batch_format, self._weights, self._resolve_rows(rows), slot_counts, streams, is_omitted, is_excluded
-            )
-            counts = Counter({self._total.zeroing_cause: self._total.add_batch(ledger_indexes, result)})
-        return Outcome(counts + Counter(result.failure_counts), partial_totals=self._total.take_unshared_values())
 
-    def add_patient(
-        self, ledger_index: int, row_count: int, parts: Sequence[Rows | TableRows], load_seconds: float
-    ) -> Outcome:
-        """`parts` has the first of the patient's `row_count` rows, which took `load_seconds` to read."""
-        if not self._has_sequential_weights:
-            self.sequential.replica.set_weights(self._weights)
-            self._has_sequential_weights = True
-        try:
-            rows, seed = [self._resolve_rows(part) for part in parts], derive_seed(self._key, ledger_index)
-            with self.watchdog.limit_call(
-                self.patient_limit.max_seconds, partial(self._create_last_outcome, TimeoutError)
-            ):
-                limit = self.patient_limit.deduct_load_time(load_seconds, row_count)
-                result, used_row_count = limit.run_patient(self.sequential, rows, seed)
-            zeroed_count = self._total.add_patient(ledger_index, result)
-        except RestorationError:
-            self.watchdog.exit_process(partial(self._create_last_outcome, RestorationError))
-            raise
-        except BaseException as error:
-            if not is_patient_failure(error, self.watchdog.shared_state is not None):
-                raise
-            # Ending the round would show the operator, without noise, that such a patient was sampled.
-            return Outcome(zeroed_counts=Counter([type(error).__name__]))
-        counts = Counter({self._total.zeroing_cause: zeroed_count})
-        return Outcome(
-            counts,
-            int(used_row_count < row_count),
-            partial_totals=self._total.take_unshared_values(),
-            split_loss_count=int(result.is_loss_split),
-        )
+def _call_function(function: Callable[[Any, int], Any], patient: Any, seed: int) -> tuple[Any, str]:
+    """Return the result and "", or None and the type of the exception. SystemExit and the like count too."""
+    try:
+        return function(patient, seed), ""
+    except RestorationError:
+        raise
+    except BaseException as error:
+        return None, type(error).__name__
 
-    def _create_last_outcome(self, cause: type[Exception]) -> Outcome:
-        return Outcome(Counter([cause.__name__]), partial_totals=[self._total.get_values()])
 
-    def _resolve_rows(self, rows: Rows | TableRows) -> Rows:
-        if isinstance(rows, Rows):
-            return rows
-        return self.tables[rows.table_id].select_rows(torch.from_numpy(rows.row_indexes))
+def _find_causes(failures: Sequence[Failure], patient_count: int) -> NDArray[np.object_]:
+    """Return the cause of each patient's first failure."""
+    causes = np.full(patient_count, "", object)
+    for cause, has_failed in reversed(failures):
+        causes[has_failed[:patient_count].numpy()] = cause
+    return causes

@@ -1,0 +1,92 @@
+"""A Session against a scripted study. What a round logs cannot end or delay it, and quotes no record."""
+
+import threading
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import pomona
+from pomona._engine import DEFAULT_MAX_BATCH_BYTES, Trainer, create_cohort
+from pomona._session import Session
+from pomona._study import Grouping, Round, _logger
+
+
+class ScriptedStudy:
+    """Has one round for each list of ledger indexes, and records the sum of each."""
+
+    name, clip_norm, result = "study", 100, None
+
+    def __init__(self, rounds):
+        self.shapes, self.sums, self.is_over = {"1.weight": (1, 8)}, [], threading.Event()
+        self._groupings = dict.fromkeys([False, True], Grouping(np.arange(2, dtype=np.uint32)))
+        self._rounds, self._connection = rounds, SimpleNamespace(send_request=self._record_request)
+
+    def _record_request(self, operation, payload, **fields):
+        if operation == "add_clipped_sum":
+            self.sums.append(np.frombuffer(payload, offset=4 * fields["patient_count"]).tolist())
+        return {"is_expired": False}, b""
+
+    def __iter__(self):
+        for indexes in self._rounds:
+            header = {"round": 1, "attempt": 1, "is_evaluation": False, "seconds_left": 3600}
+            payload = bytearray(32) + np.array(indexes, "<u4").tobytes() + b"\1" * len(indexes)
+            yield Round(self, header | {"patient_count": len(indexes)}, payload)
+        self.is_over.set()
+
+
+def run_session(study):
+    """The first patient is valid, and the second raises an exception that quotes their record."""
+    model = nn.Sequential(nn.Dropout(0.5), nn.Linear(8, 1, bias=False))
+    cohort = create_cohort(["1", "secret"], ["2"])
+
+    def compute_loss(model, text):
+        return model(torch.full((8,), float(text)))
+
+    Session(
+        study, Trainer(model, compute_loss, None, None, {False: cohort}, [], True, DEFAULT_MAX_BATCH_BYTES), None
+    ).run_rounds()
+    return study.sums
+
+
+def test_warning_has_only_the_type_of_an_exception(caplog):
+    assert len(run_session(ScriptedStudy([[0, 1]]))) == 1
+    assert "1 patients count as zero {'ValueError': 1}" in caplog.text
+    assert "secret" not in caplog.text
+
+
+def test_blocked_log_does_not_delay_a_round(monkeypatch):
+    study, results = ScriptedStudy([[0, 1], [0]]), []
+    monkeypatch.setattr(_logger, "warning", lambda *_: results.append(study.is_over.wait(30)))
+    run_session(study)
+    assert results == [True]
+
+
+def test_round_ends_although_no_thread_can_start(monkeypatch):
+    monkeypatch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError))
+    assert len(run_session(ScriptedStudy([[0, 1]]))) == 1
+
+
+def test_empty_round_does_not_shift_the_masks_of_later_rounds():
+    torch.manual_seed(0)
+    first_sums, second_sums = (run_session(ScriptedStudy([indexes, [0], [0]])) for indexes in ([], [0]))
+    assert first_sums == second_sums[1:]
+    assert first_sums[0] != first_sums[1]
+
+
+def test_new_ledger_indexes_keep_each_patients_records():
+    def change_indexes(study, row_ledger_indexes):
+        yield [0]
+        study._groupings = dict.fromkeys([False, True], Grouping(np.array(row_ledger_indexes, np.uint32)))
+        yield from ([7], [5])
+
+    study = ScriptedStudy(None)
+    study._rounds = change_indexes(study, [7, 5])
+    assert len(run_session(study)) == 2
+    study = ScriptedStudy(None)
+    study._rounds = change_indexes(study, [7, 7])
+    with pytest.raises(pomona.AgentError, match="groups the tokens into other patients"):
+        run_session(study)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,10 +42,8 @@ func (agent *Agent) Run(
 		return err
 	}
 	defer study.Close()
-	if options.Timing != nil {
-		if err := study.SetTiming(*options.Timing); err != nil {
-			return err
-		}
+	if err := study.SetTiming(*cmp.Or(options.Timing, &agent.timing)); err != nil {
+		return err
 	}
 	// Without an evaluator, training can finish only if it all precedes the first evaluation round.
 	spec := study.GetSpec()

@@ -43,6 +43,11 @@ func (study *Study) SetTiming(timing Timing) error {
 	if err := timing.validate(); err != nil {
 		return err
 	}
+	// planSchedule would drop out of every attempt.
+	if _, longest := study.GetTrainingWindow(); timing.SkipUnsampled && study.GetSpec().GetSamplingRate() < 1 && timing.TrainingTime > longest {
+		return fmt.Errorf("%w: its training time is %v, expected at most the study's window of %v if unsampled patients are skipped; "+
+			"ask for a longer upload_timeout", ErrTrainerTooSlow, timing.TrainingTime, longest)
+	}
 	study.timing.Store(&timing)
 	return nil
 }

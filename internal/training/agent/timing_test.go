@@ -172,9 +172,13 @@ func TestOnlyTheDefaultTrainingTimeGrowsAfterLateness(t *testing.T) {
 	}
 }
 
-func TestNegativeTrainingTimeIsRefused(t *testing.T) {
-	err := newFixture(t, 1).runWithoutJoin(waitForDeadline, RunOptions{Timing: &Timing{TrainingTime: -1}})
-	expectError(t, err, "Timing.TrainingTime is -1ns")
+func TestRunRefusesAnImpossibleTimingBeforeJoining(t *testing.T) {
+	for timing, expectedText := range map[Timing]string{
+		{TrainingTime: -1}: "Timing.TrainingTime is -1ns",
+		{TrainingTime: time.Hour, SkipUnsampled: true}: "expected at most the study's window of 1.3s",
+	} {
+		expectError(t, newFixture(t, 0.5).runWithoutJoin(newUnexpectedTrainer(t), RunOptions{Timing: &timing}), expectedText)
+	}
 }
 
 // trainAfterSetup runs a trainer that sets up for setupTime, and then takes patientTime for each of its three patients at once.

@@ -11,6 +11,26 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
+// The subtests mostly wait for deadlines, so they run at once, each in a study of its own.
+func TestTiming(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	for name, test := range map[string]func(*testing.T){
+		"sampling coins":             cluster.testSamplingCoins,
+		"unfinished patients":        cluster.testUnfinishedPatients,
+		"skipped unsampled patients": cluster.testDisconnectionWithSecretSample,
+		"measured time":              cluster.testMeasuredTimeOfFirstProtocol,
+		"stalled program":            cluster.testStalledProgram,
+		"failing program":            cluster.testFailingProgram,
+		"late program":               cluster.testLateProgram,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t)
+		})
+	}
+}
+
 // startSkippingSessions starts sessions that get only the sampled patients. The first one has firstVersion of the protocol.
 func (cluster *testCluster) startSkippingSessions(t *testing.T, study string, firstVersion int) (sessions []testSession) {
 	for number, agent := range cluster.agents {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -46,7 +47,7 @@ func runWithScratchSpace(ctx context.Context, run func(context.Context, replay.L
 	var storeCount atomic.Uint32
 	go func() {
 		err := run(ctx, func(snapshot replay.Snapshot) (statestore.Store, error) {
-			store := scratchStore{disk, binary.BigEndian.AppendUint32(nil, storeCount.Add(1))}
+			store := &scratchStore{disk: disk, prefix: binary.BigEndian.AppendUint32(nil, storeCount.Add(1))}
 			return store, importChunks(snapshot.Group.GetChunks(), snapshot.ReadChunk, store.writePairs)
 		})
 		reportResult(cmp.Or(err, disk.Close()))
@@ -54,15 +55,22 @@ func runWithScratchSpace(ctx context.Context, run func(context.Context, replay.L
 	return <-results
 }
 
-// scratchStore is a [statestore.Store] of the keys of disk that have prefix.
+// maxBufferedBytes bounds the writes that one store keeps in memory.
+const maxBufferedBytes = 16 << 20
+
+// scratchStore is a [statestore.Store] of the keys of disk that have prefix. It is not safe for concurrent use.
 type scratchStore struct {
 	disk   storage.Disk
 	prefix []byte
+	// buffers has the writes that disk lacks, by the first byte of their key, so that a scan writes only its own tables.
+	buffers [256]map[string]storage.Operation
+	// bufferedBytes counts the writes since all buffers were last empty.
+	bufferedBytes int
 }
 
-func (store scratchStore) makeKey(key []byte) []byte { return slices.Concat(store.prefix, key) }
+func (store *scratchStore) makeKey(key []byte) []byte { return slices.Concat(store.prefix, key) }
 
-func (store scratchStore) writePairs(pairs []replication.Pair) error {
+func (store *scratchStore) writePairs(pairs []replication.Pair) error {
 	batch := make(storage.Batch, len(pairs))
 	for position, pair := range pairs {
 		batch[position] = storage.Operation{Key: store.makeKey(pair.Key), Value: pair.Value}
@@ -70,20 +78,60 @@ func (store scratchStore) writePairs(pairs []replication.Pair) error {
 	return storage.CatchFailure(func() { store.disk.WriteBulk(batch) })
 }
 
-func (store scratchStore) Get(key []byte) ([]byte, bool) { return store.disk.Get(store.makeKey(key)) }
+func (store *scratchStore) Get(key []byte) ([]byte, bool) {
+	if operation, found := store.buffers[key[0]][string(key)]; found {
+		return operation.Value, operation.Kind == storage.OperationSet
+	}
+	return store.disk.Get(store.makeKey(key))
+}
 
-func (store scratchStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	diskEnd := statestore.GetPrefixEnd(store.prefix)
-	if end != nil {
-		diskEnd = store.makeKey(end)
+func (store *scratchStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	diskEnd, buffers := statestore.GetPrefixEnd(store.prefix), store.buffers[:]
+	if len(end) > 0 {
+		diskEnd, buffers = store.makeKey(end), buffers[:int(end[0])+1]
+	}
+	if len(start) > 0 {
+		buffers = buffers[min(int(start[0]), len(buffers)):]
+	}
+	if batch := takeWrites(buffers); len(batch) > 0 {
+		store.disk.Write(batch, false)
 	}
 	store.disk.Scan(store.makeKey(start), diskEnd, func(key, value []byte) bool { return visit(key[len(store.prefix):], value) })
 }
 
-func (store scratchStore) Set(key, value []byte) {
-	store.disk.Write(storage.Batch{{Key: store.makeKey(key), Value: value}}, false)
+func (store *scratchStore) Set(key, value []byte) {
+	store.bufferWrite(storage.Operation{Key: key, Value: value})
 }
 
-func (store scratchStore) Delete(key []byte) {
-	store.disk.Write(storage.Batch{{Kind: storage.OperationDelete, Key: store.makeKey(key)}}, false)
+func (store *scratchStore) Delete(key []byte) {
+	store.bufferWrite(storage.Operation{Kind: storage.OperationDelete, Key: key})
+}
+
+func (store *scratchStore) bufferWrite(operation storage.Operation) {
+	const overheadBytes = 128
+	key := operation.Key
+	if store.buffers[key[0]] == nil {
+		store.buffers[key[0]] = map[string]storage.Operation{}
+	}
+	operation.Key = store.makeKey(key)
+	store.buffers[key[0]][string(key)] = operation
+	if store.bufferedBytes += overheadBytes + 2*len(key) + len(operation.Value); store.bufferedBytes < maxBufferedBytes {
+		return
+	}
+	// Each table is written by itself, so that its file overlaps no other table's.
+	for table := range store.buffers {
+		if batch := takeWrites(store.buffers[table : table+1]); len(batch) > 0 {
+			store.disk.WriteBulk(batch)
+		}
+	}
+	store.bufferedBytes = 0
+}
+
+// takeWrites empties buffers.
+func takeWrites(buffers []map[string]storage.Operation) (batch storage.Batch) {
+	for _, buffer := range buffers {
+		batch = slices.AppendSeq(batch, maps.Values(buffer))
+		clear(buffer)
+	}
+	return batch
 }

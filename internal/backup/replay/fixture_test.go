@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -275,8 +274,10 @@ func (source cutSource) OpenSnapshot(_ context.Context, id sharding.GroupID) (st
 
 func (source cutSource) ReadLogs(_ context.Context, ids []sharding.GroupID, apply func(sharding.GroupID, [][]byte) error) error {
 	for _, id := range ids {
-		if err := apply(id, slices.Clone(source.logs[id][:source.lengths[id]])); err != nil {
-			return err
+		for position := range source.lengths[id] {
+			if err := apply(id, source.logs[id][position:position+1]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,8 @@ const (
 	maxOpenShardCount = 64
 	// flushIntervalBytes of commands separate two flushes of a group, which release what it keeps for the next one.
 	flushIntervalBytes = 256 << 20
+	// publicationIntervalEntries separate two updates of a shard's queuePositions.
+	publicationIntervalEntries = 64
 )
 
 // Source is an archive. It and its stores report a failure during a command by calling [storage.Fail].
@@ -55,9 +58,13 @@ type group struct {
 	// machine is nil while a shard is not in memory.
 	machine        *versioned.Machine
 	unflushedBytes int
-	// references is set for a shard, and recovery for a decision group.
-	references budget.References
-	recovery   *decision.Recovery
+	// entryCount counts the replayed entries.
+	entryCount uint64
+	// references and queuePositions are set for a shard. queuePositions is by decision group, whose replays read it concurrently.
+	references     budget.References
+	queuePositions []atomic.Uint64
+	// recovery is set for a decision group.
+	recovery *decision.Recovery
 }
 
 // Ledger is every group's state at the end of its archived log.
@@ -74,20 +81,26 @@ type Ledger struct {
 func Replay(ctx context.Context, source Source, layout sharding.Layout, parallelCount int) (*Ledger, error) {
 	ledger := &Ledger{source: source, layout: layout, parallelCount: parallelCount, catalog: &group{id: sharding.Catalog}}
 	for index := range uint32(layout.ShardCount) {
-		ledger.shards = append(ledger.shards, &group{id: sharding.MakeShardID(index)})
+		ledger.shards = append(ledger.shards, &group{id: sharding.MakeShardID(index), queuePositions: make([]atomic.Uint64, layout.DecisionGroupCount)})
 	}
 	for index := range uint32(layout.DecisionGroupCount) {
 		ledger.decisionGroups = append(ledger.decisionGroups, &group{id: sharding.MakeDecisionGroupID(index)})
 	}
 
-	// The shards are first, because their holds select the decisions that a decision group's replay must keep.
-	for shards := range slices.Chunk(ledger.shards, maxOpenShardCount) {
-		if err := ledger.replayGroups(ctx, shards, func(*group) {}); err != nil {
+	// The decision groups join the last batch, so that no shard's replay starts after theirs. Each then keeps only the few
+	// decisions by which it is ahead of a shard.
+	for remaining := ledger.shards; len(remaining) > 0; {
+		shards := remaining[:min(len(remaining), maxOpenShardCount)]
+		groups := shards
+		if remaining = remaining[len(shards):]; len(remaining) == 0 {
+			groups = slices.Concat(shards, ledger.decisionGroups, []*group{ledger.catalog})
+		}
+		if err := ledger.replayGroups(ctx, groups); err != nil {
 			return nil, err
 		}
 		if err := ledger.visitGroups(ctx, shards, func(shard *group) error {
 			shard.references = shard.machine.StateMachine.(*budget.Shard).ListReferences()
-			if len(ledger.shards) > maxOpenShardCount {
+			if shard.publishQueuePositions(); len(ledger.shards) > maxOpenShardCount {
 				shard.closeMachine()
 			}
 			return nil
@@ -95,30 +108,24 @@ func Replay(ctx context.Context, source Source, layout sharding.Layout, parallel
 			return nil, err
 		}
 	}
-	holdsByGroup := map[uint32][]decision.ShardHold{}
-	for _, shard := range ledger.shards {
-		for _, id := range shard.references.Holds {
-			holdsByGroup[id.GetDecisionGroup()] = append(holdsByGroup[id.GetDecisionGroup()],
-				decision.ShardHold{Shard: shard.id.GetIndex(), Sequence: id.GetSequence()})
-		}
-	}
-	return ledger, ledger.replayGroups(ctx, append([]*group{ledger.catalog}, ledger.decisionGroups...), func(opened *group) {
-		if machine, isDecisionGroup := opened.machine.StateMachine.(*decision.Group); isDecisionGroup {
-			opened.recovery = machine.StartRecovery(holdsByGroup[opened.id.GetIndex()])
-		}
-	})
+	return ledger, nil
 }
 
-// replayGroups calls prepare for each of groups between its snapshot and its log.
-func (ledger *Ledger) replayGroups(ctx context.Context, groups []*group, prepare func(*group)) error {
+func (ledger *Ledger) replayGroups(ctx context.Context, groups []*group) error {
 	if err := ledger.visitGroups(ctx, groups, func(opened *group) (err error) {
 		if opened.store, err = ledger.source.OpenSnapshot(ctx, opened.id); err != nil {
 			return err
 		}
-		if err = opened.openMachine(); err == nil {
-			prepare(opened)
+		if err = opened.openMachine(); err != nil {
+			return err
 		}
-		return err
+		if machine, isDecisionGroup := opened.machine.StateMachine.(*decision.Group); isDecisionGroup {
+			opened.recovery = machine.StartRecovery(func(shard uint32) uint64 {
+				return ledger.shards[shard].queuePositions[opened.id.GetIndex()].Load()
+			})
+		}
+		opened.publishQueuePositions()
+		return nil
 	}); err != nil {
 		return err
 	}
@@ -129,17 +136,31 @@ func (ledger *Ledger) replayGroups(ctx context.Context, groups []*group, prepare
 	}
 	return ledger.source.ReadLogs(ctx, ids, func(id sharding.GroupID, commands [][]byte) error {
 		return groupsByID[id].run(func(replayed *group) error {
-			for _, command := range commands {
-				replayed.machine.Apply(command)
-				replayed.unflushedBytes += len(command)
-			}
-			if replayed.unflushedBytes >= flushIntervalBytes {
-				replayed.machine.Flush()
-				replayed.unflushedBytes = 0
-			}
+			replayed.applyEntry(commands)
 			return nil
 		})
 	})
+}
+
+func (group *group) applyEntry(commands [][]byte) {
+	for _, command := range commands {
+		group.machine.Apply(command)
+		group.unflushedBytes += len(command)
+	}
+	if group.unflushedBytes >= flushIntervalBytes {
+		group.machine.Flush()
+		group.unflushedBytes = 0
+	}
+	if group.entryCount++; group.entryCount%publicationIntervalEntries == 0 {
+		group.publishQueuePositions()
+	}
+}
+
+// publishQueuePositions does nothing unless the group is a shard.
+func (group *group) publishQueuePositions() {
+	for index := range group.queuePositions {
+		group.queuePositions[index].Store(group.machine.StateMachine.(*budget.Shard).GetQueuePosition(uint32(index)))
+	}
 }
 
 func (ledger *Ledger) visitGroups(ctx context.Context, groups []*group, visit func(*group) error) error {

@@ -12,7 +12,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -232,7 +231,7 @@ func (state *restoration) recoverDecisions(decisionGroup, shard *group) {
 		if id.GetDecisionGroup() != decisionGroup.id.GetIndex() {
 			continue
 		}
-		if found := decisionGroup.recovery.FindDecision(decision.ShardHold{Shard: shardIndex, Sequence: id.GetSequence()}); found != nil {
+		if found := decisionGroup.recovery.FindDecision(shardIndex, id.GetSequence()); found != nil {
 			state.decisions[shardIndex] = append(state.decisions[shardIndex], &statev1.RecoveredDecision{
 				DecisionGroup: id.GetDecisionGroup(), Sequence: id.GetSequence(),
 				CostUnits: found.CostUnits, UnchargedPatientSet: found.UnchargedPatientSet,

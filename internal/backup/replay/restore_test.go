@@ -375,3 +375,20 @@ func TestStatedBoundCoversLostPatientsAndStudies(t *testing.T) {
 		t.Errorf("creating the lost study returned %v, expected its name to be reserved", answer)
 	}
 }
+
+// A decision group forgets the decisions that a shard's replay has passed, and must keep the one that follows them.
+func TestDecisionOutlivesALongReplayOfItsShard(t *testing.T) {
+	lost := newLedger(t)
+	for committedCount := range uint64(100) {
+		direct := lost.openTransaction(10)
+		lost.reserveBudget(direct)
+		reserved := lost.getCut()
+		lost.commitTransaction(direct, 1)
+		lost.settleHolds(0)
+		lost.settleHolds(1)
+		restored, summary := lost.restore(reserved.replaceEnd(decisionID, lost.getCut()))
+		if units := restored.getUsedUnits(0, 0); units != shareUnits+committedCount+1 || summary.SettledHoldCount != 2 {
+			t.Fatalf("the patient has used %d units and summary is %+v, expected %d commits and the share", units, summary, committedCount+1)
+		}
+	}
+}

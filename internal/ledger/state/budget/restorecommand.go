@@ -138,6 +138,14 @@ func (shard *Shard) sumRestoreUnits(slot uint32) (units uint64) {
 	return units
 }
 
+// GetQueuePosition returns how many of a decision group's decisions the shard has applied.
+func (shard *Shard) GetQueuePosition(decisionGroup uint32) uint64 {
+	if cursor := shard.cursors.Get(uint64(decisionGroup)); cursor != nil {
+		return cursor.position
+	}
+	return 0
+}
+
 // References is what a shard has stored of the other groups, whose archived logs may end before its own.
 type References struct {
 	Holds []*statev1.HoldID

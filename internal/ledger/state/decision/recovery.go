@@ -8,13 +8,8 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
 )
-
-// ShardHold is one shard's hold for a transaction of this group.
-type ShardHold struct {
-	Shard    uint32
-	Sequence uint64
-}
 
 // Recovery observes the replay of a group's archived log, and keeps two things that the group discards and a restore
 // needs. It changes no state.
@@ -23,8 +18,10 @@ type ShardHold struct {
 //   - A version that the retention rule has deleted. Models are archived after the log, so all later ones may be missing.
 type Recovery struct {
 	group *Group
-	// decisions has nil for a hold whose decision has not been discarded.
-	decisions map[ShardHold]*statev1.ShardDecision
+	// readCursor returns a lower bound of the position that a shard's replay reaches in the group's queue.
+	readCursor func(shard uint32) uint64
+	// confirmed has, for each shard, the discarded decisions from that position on.
+	confirmed [patient.MaxShardCount]shardQueue
 	// deletedByStudy is in order of deletion. Only its first element can have weights.
 	deletedByStudy map[string][]deletedModel
 }
@@ -35,11 +32,12 @@ type deletedModel struct {
 	weights []byte
 }
 
-// StartRecovery must precede the replay. holds are those that the replayed shards have.
-func (group *Group) StartRecovery(holds []ShardHold) *Recovery {
-	group.recovery = &Recovery{group, map[ShardHold]*statev1.ShardDecision{}, map[string][]deletedModel{}}
-	for _, hold := range holds {
-		group.recovery.decisions[hold] = nil
+// StartRecovery must precede the replay. The shards may be replayed meanwhile: readCursor returns the position that one
+// has reached so far, and affects only how much is kept.
+func (group *Group) StartRecovery(readCursor func(shard uint32) uint64) *Recovery {
+	group.recovery = &Recovery{group: group, readCursor: readCursor, deletedByStudy: map[string][]deletedModel{}}
+	for shard := range group.queues {
+		group.recovery.confirmed[shard].cursor = group.queues[shard].cursor
 	}
 	return group.recovery
 }
@@ -49,13 +47,11 @@ func (recovery *Recovery) keepDecisions(shard uint32, cursor uint64) {
 	if recovery == nil {
 		return
 	}
-	queue := &recovery.group.queues[shard]
+	queue, confirmed := &recovery.group.queues[shard], &recovery.confirmed[shard]
 	for _, decision := range queue.decisions[:max(cursor, queue.cursor)-queue.cursor] {
-		hold := ShardHold{shard, decision.Sequence}
-		if _, isHeld := recovery.decisions[hold]; isHeld && len(decision.AbortedBitmap) == 0 {
-			recovery.decisions[hold] = decision
-		}
+		confirmed.addDecision(decision)
 	}
+	confirmed.advanceCursor(min(recovery.readCursor(shard), confirmed.getEnd()))
 }
 
 // keepModel precedes the deletion of model. recovery may be nil.
@@ -75,9 +71,10 @@ func (recovery *Recovery) keepModel(study *statev1.StudyRecord, model *statev1.M
 	}
 }
 
-// FindDecision returns nil if the replayed log has no decision on hold. It must precede the RestoreGroup command.
-func (recovery *Recovery) FindDecision(hold ShardHold) *statev1.ShardDecision {
-	return cmp.Or(recovery.decisions[hold], recovery.group.queues[hold.Shard].decisionsBySequence[hold.Sequence])
+// FindDecision returns nil if the replayed log has no decision on a hold that the replayed shard has. It must precede the
+// RestoreGroup command.
+func (recovery *Recovery) FindDecision(shard uint32, sequence uint64) *statev1.ShardDecision {
+	return cmp.Or(recovery.confirmed[shard].decisionsBySequence[sequence], recovery.group.queues[shard].decisionsBySequence[sequence])
 }
 
 // GetNextSequence returns the lowest sequence number that the replayed log has not used.

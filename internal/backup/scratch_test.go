@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/replay"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func TestScratchStoreMatchesAMemoryStore(t *testing.T) {
+	testutil.RequireNoError(t, runWithScratchSpace(t.Context(), func(_ context.Context, load replay.LoadFunc) error {
+		largeValue := make([]byte, maxBufferedBytes)
+		rapid.Check(t, func(t *rapid.T) {
+			store, expected := testutil.Must(load(replay.Snapshot{ArchiveSnapshot: &statev1.ArchiveSnapshot{}})), statestore.MemoryStore{}
+			keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 'b', 0xff}), 1, 2)
+			listPairs := func(reader statestore.Reader, start, end []byte) (pairs []string) {
+				reader.Scan(start, end, func(key, value []byte) bool {
+					pairs = append(pairs, fmt.Sprint(key, len(value)))
+					return true
+				})
+				return pairs
+			}
+			for range 30 {
+				switch key, step := keys.Draw(t, "key"), rapid.IntRange(0, 200).Draw(t, "step"); {
+				case step < 100:
+					// One length fills the buffers.
+					value := largeValue[:map[bool]int{false: step, true: len(largeValue)}[step == 50]]
+					store.Set(key, value)
+					expected.Set(key, value)
+				case step < 130:
+					store.Delete(key)
+					expected.Delete(key)
+				case step < 170:
+					value, found := store.Get(key)
+					if expectedValue, isExpected := expected.Get(key); found != isExpected || len(value) != len(expectedValue) {
+						t.Fatalf("key %v has %d bytes, %t; expected %d, %t", key, len(value), found, len(expectedValue), isExpected)
+					}
+				default:
+					end := rapid.SampledFrom([][]byte{nil, keys.Draw(t, "end")}).Draw(t, "bound")
+					if pairs, expectedPairs := listPairs(store, key, end), listPairs(expected, key, end); !slices.Equal(pairs, expectedPairs) {
+						t.Fatalf("the scan from %v to %v returned %v, expected %v", key, end, pairs, expectedPairs)
+					}
+				}
+			}
+		})
+		return nil
+	}))
+}

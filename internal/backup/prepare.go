@@ -187,7 +187,15 @@ func (origin *Origin) replayEpoch(ctx context.Context, view *epochView, load rep
 		return nil, replay.Coverage{}, err
 	}
 	ledger, err := replay.Replay(ctx, source, view.getLayout(), runtime.GOMAXPROCS(0))
-	return ledger, source.GetCoverage(), err
+	if err != nil {
+		return nil, replay.Coverage{}, err
+	}
+	coverage := source.GetCoverage()
+	placed, err := ReadPlacement(ledger.GetCatalog())
+	if placed != nil && !placed.Archive.GetIsRequired() {
+		coverage.Missing = append(coverage.Missing, errors.New("the ledger was lost during its upgrade, before calls waited for the archive"))
+	}
+	return ledger, coverage, err
 }
 
 func getEndTime(coverage replay.Coverage) time.Time {

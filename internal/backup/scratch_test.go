@@ -22,7 +22,7 @@ func TestScratchStoreMatchesAMemoryStore(t *testing.T) {
 			keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 'b', 0xff}), 1, 2)
 			listPairs := func(reader statestore.Reader, start, end []byte) (pairs []string) {
 				reader.Scan(start, end, func(key, value []byte) bool {
-					pairs = append(pairs, fmt.Sprint(key, len(value)))
+					pairs = append(pairs, fmt.Sprintf("%x:%d", key, len(value)))
 					return true
 				})
 				return pairs

@@ -40,7 +40,7 @@ func TestServingNodesIncludeThoseThatTheBackupLacks(t *testing.T) {
 		appliedNodeIDs: []uint64{3},
 	}
 	for nodeID, age := range map[uint64]time.Duration{1: 0, 4: 0, 5: 2 * maxReceiptAge} {
-		stored, _ := receipt.NewNodeAddition(&pomonav1.UpdateNodesRequest{AddedNodes: []*pomonav1.LedgerNode{{Id: nodeID}}}, nil)
+		stored := receipt.Receipt{Details: receipt.Details{NodeAddition: &receipt.NodeAddition{NodeIDs: []uint64{nodeID}}}}
 		stored.Time = time.Now().Add(-age)
 		testutil.RequireNoError(t, state.addReceipt(receipt.FormatNodeParty(2), stored))
 	}
@@ -68,7 +68,7 @@ func TestEveryValueAfterABackupOfSecondVersionIsSeparate(t *testing.T) {
 			shards: []*shardEvidence{{backup: testutil.Must(budget.Open(0, statestore.MemoryStore{})).GetDirectory(), enrollments: map[patient.Digest]*lostEnrollment{}}},
 		}
 		request := &pomonav1.EnrollPatientsRequest{Policy: "first", Tokens: bytes.Repeat([]byte{1}, patient.TokenSize), PriorSpendUnits: []uint64{4}}
-		current := receipt.NewEnrollment(request, "north", []*pomonav1.Policy{{Name: "first", Order: 2, CapacityUnits: 9}})
+		current := newEnrollmentReceipt(request, "north", []*pomonav1.Policy{{Name: "first", Order: 2, CapacityUnits: 9}})
 		earlier := current
 		earlier.Details = receipt.Details{}
 		for position, stored := range []receipt.Receipt{current, earlier} {
@@ -91,11 +91,11 @@ func TestValueWithADuplicateCountIsNotSeparate(t *testing.T) {
 		}
 		state.charges.policies = []*pomonav1.Policy{{Name: "first", Order: 2, CapacityUnits: 9}, {Id: 1, Name: "second", Order: order, CapacityUnits: 9}}
 		request := &pomonav1.EnrollPatientsRequest{Policy: "first", Tokens: bytes.Repeat([]byte{1}, patient.TokenSize)}
-		enrollment := receipt.NewEnrollment(request, "north", state.charges.policies)
-		enrollment.Details.Enrollment.AddResponse(request, &pomonav1.EnrollPatientsResponse{PatientIndexes: []uint32{0}})
+		enrollment := newEnrollmentReceipt(request, "north", state.charges.policies)
+		addResponse(enrollment.Details.Enrollment, request, &pomonav1.EnrollPatientsResponse{PatientIndexes: []uint32{0}})
 		request.Policy, request.PriorSpendUnits = "second", []uint64{4}
-		unanswered, answered := receipt.NewEnrollment(request, "north", state.charges.policies), receipt.NewEnrollment(request, "north", state.charges.policies)
-		answered.Details.Enrollment.AddResponse(request, &pomonav1.EnrollPatientsResponse{
+		unanswered, answered := newEnrollmentReceipt(request, "north", state.charges.policies), newEnrollmentReceipt(request, "north", state.charges.policies)
+		addResponse(answered.Details.Enrollment, request, &pomonav1.EnrollPatientsResponse{
 			PatientIndexes: []uint32{0}, DuplicateCounts: []uint32{1}, ConflictPositions: []uint32{0},
 		})
 		for _, stored := range []receipt.Receipt{enrollment, unanswered, answered} {

@@ -188,6 +188,6 @@ func checkNotReplaced(configuration *config.Config) error {
 
 func newReplacedError(configuration *config.Config, restoreID string) error {
 	return fmt.Errorf("node %d belongs to a ledger that the restore %.80q has replaced. To use the node again, move %s aside, "+
-		"set ledger.restore_id, and start it. Delete %s only if the restored ledger has never served and is destroyed",
+		"and start it. Delete %s only if the restored ledger has never served and is destroyed",
 		configuration.Ledger.NodeID, restoreID, configuration.Server.DataDirectory, getDataPath(configuration, replacedFileName))
 }

@@ -22,7 +22,7 @@ import (
 const peerTimeout = 2 * time.Second
 
 const lostDiskAdvice = "If this node has lost its disk, start it with an empty data directory and without this command: " +
-	"it recovers from its peers. If most voters of a group have, restore a backup."
+	"it recovers from its peers. If most voters of a group have, restore the ledger from its archive."
 
 func newStartedLedgerError(startedID uint64) error {
 	return fmt.Errorf("node %d belongs to a ledger that has already started, and new replicas would grant spent allowance again. %s "+

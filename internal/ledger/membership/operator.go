@@ -105,8 +105,8 @@ func (manager *Manager) checkNode(ctx context.Context, node *pomonav1.LedgerNode
 	minVersion := callerversion.GetMinVersion(identity.RoleLedger, manager.Placements.GetClusterVersion())
 	if response.Version == clusterversion.First && response.Version < minVersion {
 		// A node of another restore denies the call's path, as one of version 1 does.
-		return apierror.New(apierror.InvalidArgument, "node %d has version 1, expected at least version %d, or has another "+
-			"ledger.restore_id than the members: then correct that, and empty its data directory", node.Id, minVersion)
+		return apierror.New(apierror.InvalidArgument, "node %d has version 1, expected at least version %d, or belongs to "+
+			"a ledger that a restore has replaced: then empty its data directory", node.Id, minVersion)
 	} else if response.Version < minVersion {
 		return apierror.New(apierror.InvalidArgument, "node %d has version %d, expected at least version %d",
 			node.Id, response.Version, minVersion)
@@ -169,7 +169,7 @@ func (manager *Manager) excuseLocally(ctx context.Context, nodeID uint64) error 
 		if slices.Contains(excusedIDs, nodeID) && 2*len(excusedIDs) >= len(group.Voters) {
 			return apierror.New(apierror.InvalidArgument,
 				"%s has the voters %v at node %d, and those that remain without the excused nodes %v are no majority, "+
-					"so they may lack committed charges: start the other nodes with their disks, or restore a backup",
+					"so they may lack committed charges: start the other nodes with their disks, or restore the ledger from its archive",
 				sharding.GroupID(group.GroupId), group.Voters, manager.NodeID, excusedIDs)
 		}
 	}

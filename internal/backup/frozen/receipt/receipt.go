@@ -1,5 +1,5 @@
-// Package receipt keeps a caller's own copy of each enrollment, withdrawal of consent, merge and stop of a study that
-// the ledger may have applied. No worst case can replace these, so a restore replays them.
+// Package receipt reads the copies that callers of versions 2 and 3 kept of each enrollment, withdrawal of consent, merge
+// and stop of a study. No worst case can replace these, so the restore of a backup of those versions replays them.
 //
 // A receipt directory has one subdirectory for each party, with one JSON file for each call. A party is a hospital's
 // name, [OperatorParty], [ResearcherParty], or a ledger node, which writes the receipts of callers who keep none.
@@ -8,8 +8,6 @@ package receipt
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +17,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
@@ -31,12 +28,6 @@ const OperatorParty = "_operator"
 const ResearcherParty = "_researcher"
 
 const nodePartyPrefix = "_ledger-"
-
-// FormatParty returns the subdirectory of caller's receipts. Each role without a hospital has its own, because a restore
-// takes a subdirectory as the complete record of its party.
-func FormatParty(caller identity.Principal) string {
-	return cmp.Or(caller.Hospital, "_"+string(caller.Role))
-}
 
 // FormatNodeParty returns the subdirectory of a ledger node's receipts.
 func FormatNodeParty(nodeID uint64) string { return fmt.Sprint(nodePartyPrefix, nodeID) }
@@ -151,46 +142,6 @@ func (receipt *Receipt) setChecksums() {
 	if details != (Details{}) {
 		receipt.Details.Checksum = receipt.computeChecksum()
 	}
-}
-
-// MakePath returns the path of a new receipt.
-func (receipt Receipt) MakePath(directory, party string) string {
-	suffix := ".json"
-	if receipt.Details.Publication != nil {
-		suffix = publicationSuffix
-	}
-	return filepath.Join(directory, party, time.Now().UTC().Format("20060102-150405-")+rand.Text()+suffix)
-}
-
-// MakeUnansweredPath returns the path that all of caller's unanswered attempts of one withdrawal or stop share.
-func (receipt Receipt) MakeUnansweredPath(partyDirectory string, caller identity.Principal) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %x %q", caller, receipt.Digests, receipt.Details.StoppedStudy))
-	return filepath.Join(partyDirectory, fmt.Sprintf("unanswered-%x.json", digest[:16]))
-}
-
-// WriteReceipt adds the version, time and checksums to receipt, and stores it durably at path, replacing any other.
-// The directory of path must exist.
-func WriteReceipt(path string, receipt Receipt) error {
-	line, err := encodeReceipt(receipt)
-	if err := cmp.Or(err, config.CheckPrivatePath(filepath.Dir(path))); err != nil {
-		return err
-	}
-	return config.WriteSyncedFile(path, line, 0o600)
-}
-
-func encodeReceipt(receipt Receipt) (line []byte, err error) {
-	receipt.FormatVersion, receipt.Time = formatVersion, time.Now().UTC()
-	receipt.setChecksums()
-	encoded, err := json.Marshal(receipt)
-	return append(encoded, '\n'), err
-}
-
-// DeleteReceipt durably removes the receipt of a call that the ledger has rejected.
-func DeleteReceipt(path string) error {
-	if err := os.Remove(path); err != nil {
-		return err
-	}
-	return config.SyncDirectory(filepath.Dir(path))
 }
 
 // ReadDirectory passes each receipt to visit, and returns the parties that have a subdirectory, even an empty one.

@@ -2,6 +2,8 @@ package receipt
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -13,15 +15,41 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
+func encodeDeclaration() []byte {
+	receipt := Receipt{
+		FormatVersion: formatVersion, DeploymentID: "deployment", Digests: make([]byte, patient.DigestSize), PriorSpendUnits: []uint64{1<<63 + 1},
+		Details: Details{Enrollment: &Enrollment{Digests: make([]byte, patient.DigestSize), Indexes: []patient.Index{7}}},
+	}
+	receipt.setChecksums()
+	return append(testutil.Must(json.Marshal(receipt)), '\n')
+}
+
 func writeDeclaration(t testing.TB) (directory, path string) {
 	directory = t.TempDir()
-	path = Receipt{}.MakePath(directory, "north")
-	testutil.RequireNoError(t, os.Mkdir(filepath.Dir(path), 0o700))
-	testutil.RequireNoError(t, WriteReceipt(path, Receipt{
-		DeploymentID: "deployment", Digests: make([]byte, patient.DigestSize), PriorSpendUnits: []uint64{1<<63 + 1},
-		Details: Details{Enrollment: &Enrollment{Digests: make([]byte, patient.DigestSize), Indexes: []patient.Index{7}}},
-	}))
+	path = filepath.Join(directory, "north", "20270101-000000-AAAAAAAAAAAAAAAAAAAAAAAAAA.json")
+	testutil.RequireNoError(t, errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, encodeDeclaration(), 0o600)))
 	return directory, path
+}
+
+func TestKeyLogMayEndWithATornLine(t *testing.T) {
+	line := encodeDeclaration()
+	for _, tail := range [][]byte{nil, line[:20], make([]byte, 40)} {
+		if receipts, err := parseSegment(slices.Concat(line, line, tail)); err != nil || len(receipts) != 2 {
+			t.Errorf("a segment that ends with %q has %d receipts, %v; expected 2", tail, len(receipts), err)
+		}
+	}
+	_, err := parseSegment(slices.Concat(line, line[20:], line))
+	testutil.RequireErrorText(t, err, "line 2")
+}
+
+func FuzzParseSegment(f *testing.F) {
+	f.Add(slices.Repeat(encodeDeclaration(), 2))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		lineCount := len(slices.Collect(bytes.Lines(encoded)))
+		if receipts, err := parseSegment(encoded); err == nil && len(receipts) < lineCount-1 {
+			t.Errorf("accepted %d lines with %d receipts, expected only the last line to be omitted", lineCount, len(receipts))
+		}
+	})
 }
 
 func TestReadDirectoryReturnsOnlyIntactReceipts(t *testing.T) {

@@ -3,6 +3,7 @@ package budget
 import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 // enrollBeforeFourthVersion is [declarationBatch.enrollDigests] for a shard below version 4. See frozen_declaration.go.
@@ -60,5 +61,31 @@ func (batch *declarationBatch) enrollBeforeFourthVersion(command *statev1.Enroll
 			response.ConflictPositions = append(response.ConflictPositions, uint32(position))
 		}
 		response.PatientIndexes[position] = patient.MakeIndex(shard.id, slot)
+	}
+}
+
+// coverNewPatient applies the gaps to a patient who has just been given a slot.
+func (shard *Shard) coverNewPatient(slot uint32, digest patient.Digest, gapUnits uint64) {
+	lost, index := shard.readLostPatient(digest), patient.MakeIndex(shard.id, slot)
+	if lost.Withdrawn {
+		for _, caller := range append(lost.LaterCallers, lost.Caller) {
+			shard.withdrawConsent(&statev1.WithdrawConsent{TokenDigest: digest[:], Caller: caller})
+		}
+	}
+	undeclaredUnits := lost.PriorSpendUnits - min(lost.PriorSpendUnits, shard.priorSpendUnits[slot])
+	if undeclaredUnits > 0 && shard.hasThirdVersion() {
+		// The values' hospitals will declare them again, which must not add to a charge of the gap.
+		record := shard.readConvertedPriorSpend(index)
+		record.PriorSpend.MinTotalUnits, undeclaredUnits = lost.PriorSpendUnits, 0
+		shard.writePriorSpend(index, record)
+	}
+	shard.chargeGap(slot, accounting.AddUnits(gapUnits, undeclaredUnits))
+	if lost.Merge != nil && shard.hasThirdVersion() {
+		record := shard.readConvertedPriorSpend(index)
+		record.Merge = lost.Merge
+		shard.writePriorSpend(index, record)
+	} else if lost.Merge != nil {
+		// The enrollment's own prior spend is declared next.
+		shard.writePriorSpend(index, &statev1.PriorSpendRecord{Merge: lost.Merge})
 	}
 }

@@ -85,13 +85,16 @@ a study of 20 rounds that costs 1/150 of epsilon 8 at delta 1e-8.
 
 | Roster | AUROC's half-width | Its coverage | Coverage of the other figures |
 | --- | --- | --- | --- |
-| 4 clients at 4 hospitals | 0.118 | 94.3% | 93.8% to 97.6% |
-| 100 clients, 50 at one hospital | 0.141 | 94.2% | 94.2% to 96.8% |
-| 400 clients, 398 at one hospital, at z = 0.3 | 0.035 | 98.3% | 93.5% to 96.9% |
-| 40 clients, grouped by sex: all, women, men | 0.144, 0.255, 0.286 | 96.1%, 95.2%, 95.1% | 94.0% to 98.2% |
+| 4 clients at 4 hospitals | 0.119 | 95.0% | 94.6% to 96.9% |
+| 100 clients, 50 at one hospital | 0.142 | 95.7% | 94.0% to 96.8% |
+| 400 clients, 398 at one hospital, at z = 0.3 | 0.035 | 98.2% | 93.3% to 97.6% |
+| 40 clients, grouped by sex: all, women, men | 0.143, 0.252, 0.285 | 94.9%, 95.7%, 95.6% | 94.1% to 97.7% |
 
 The standard error is 0.5%. The values near 97.5% are of a fraction that is exactly 0, which an interval can miss on one side only. The intervals are right and
 wide: with 1,000 positives, this share tells a working model from a useless one, and does not rank two models.
+
+On a local cluster of four hospitals, such a study trained and evaluated a model, and a second study evaluated it 100 more times at the same noise. In two runs of that, the
+interval covered the exact AUROC 96 and 98 times, and each other figure 90 to 99 times.
 
 ## Encoding cost
 

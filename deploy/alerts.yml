@@ -76,6 +76,24 @@ groups:
         annotations:
           summary: "The replica of {{ or $labels.exported_group $labels.group }} on {{ $labels.instance }} and a peer have different states"
 
+      - alert: PomonaArchiveUnavailable
+        expr: pomona_archive_unavailable == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} can write no archive location, so rounds and enrollments fail"}
+
+      - alert: PomonaArchiveLocationBehind
+        expr: pomona_archive_location_failed == 1 or pomona_archive_lag_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Archive location {{ $labels.archive_location }} has failed or is behind for {{ $labels.instance }}"}
+
+      - alert: PomonaArchiveIncomplete
+        expr: pomona_archive_incomplete_groups > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "A restore could not recover some groups of {{ $labels.instance }}, which await a snapshot"}
+
       - alert: PomonaDiskFilling
         expr: >
           pomona_disk_available_bytes / pomona_disk_size_bytes < 0.1

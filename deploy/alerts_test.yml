@@ -170,3 +170,24 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="PomonaQuorumLost",group="catalog",pomona_deployment="production"}', value: 1}
+
+  - name: archive
+    interval: 15s
+    input_series:
+      - {series: 'pomona_archive_unavailable{instance="isolated"}', values: 1x90}
+      - {series: 'pomona_archive_unavailable{instance="sound"}', values: 0x90}
+      - {series: 'pomona_archive_location_failed{instance="unmounted",archive_location="/a"}', values: 1x90}
+      - {series: 'pomona_archive_lag_seconds{instance="unmounted",archive_location="/a"}', values: 0+15x90}
+      - {series: 'pomona_archive_lag_seconds{instance="slow",archive_location="/a"}', values: 90x90}
+      - {series: 'pomona_archive_location_failed{instance="sound",archive_location="/a"}', values: 0x90}
+      - {series: 'pomona_archive_lag_seconds{instance="sound",archive_location="/a"}', values: 0.2x90}
+      - {series: 'pomona_archive_incomplete_groups{instance="upgraded"}', values: 2x90}
+      - {series: 'pomona_archive_incomplete_groups{instance="sound"}', values: 2 0x90}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="PomonaArchiveUnavailable",instance="isolated"}', value: 1}
+          - {labels: '{alertname="PomonaArchiveLocationBehind",instance="unmounted"}', value: 1}
+          - {labels: '{alertname="PomonaArchiveLocationBehind",instance="slow"}', value: 1}
+          - {labels: '{alertname="PomonaArchiveIncomplete",instance="upgraded"}', value: 1}

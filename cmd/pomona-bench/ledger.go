@@ -68,6 +68,8 @@ func newLedgerCommand() *cobra.Command {
 	flags.StringVar(&options.cluster.BinaryPath, "pomona", "", "the pomona executable's `PATH` (default: beside this one)")
 	flags.StringVar(&options.cluster.Directory, "dir", "",
 		"keep the cluster's data and logs in a new `DIRECTORY` (default: a temporary one, whose logs are kept on failure)")
+	flags.StringArrayVar(&options.cluster.ArchiveLocations, "archive", nil,
+		"archive to `LOCATION`, an absolute path or s3://BUCKET/PREFIX; repeat it for a second one (default: archive in --dir)")
 	flags.IntVar(&options.cluster.Topology.LedgerNodeCount, "ledger-nodes", 3, "`N` ledger nodes")
 	flags.IntVar(&options.cluster.Topology.ShardCount, "shards", 4, "`N` budget shards")
 	flags.IntVar(&options.cluster.Topology.DecisionGroupCount, "decision-groups", 2, "`N` decision groups")

@@ -46,6 +46,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.BinaryPath, "pomona", "", "the pomona executable's `PATH` (default: beside this one)")
 	flags.StringVar(&options.Directory, "dir", "",
 		"keep the cluster's data and logs in a new `DIRECTORY` (default: a temporary one, whose logs are kept on failure)")
+	flags.StringArrayVar(&options.ArchiveLocations, "archive", nil,
+		"archive to `LOCATION`, an absolute path or s3://BUCKET/PREFIX; repeat it for a second one (default: archive in --dir)")
 	flags.IntVar(&options.firstCore, "first-core", 0, "skip `N` cores, so that several runs can share a machine")
 	flags.IntVar(&options.coreCount, "cores", 0, "use `N` cores instead of the workload's core_count")
 	flags.IntVar(&options.Topology.LedgerNodeCount, "ledger-nodes", 0,

@@ -24,6 +24,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,7 +38,6 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 const (
@@ -173,8 +173,17 @@ func (archive Archive) readMessage(ctx context.Context, name string, message pro
 	return err
 }
 
+// newContent returns the version byte, with room for a message and its seal. Growing would copy a model twice.
+func newContent(messageBytes int) []byte {
+	return append(make([]byte, 0, 1+messageBytes+sha256.Size), formatVersion)
+}
+
 func (archive Archive) sealMessage(name string, message proto.Message) ([]byte, error) {
-	return archive.Key.SealObject(name, append([]byte{formatVersion}, statestore.Marshal(message)...))
+	content, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(newContent(proto.Size(message)), message)
+	if err != nil {
+		return nil, err
+	}
+	return archive.Key.SealObject(name, content)
 }
 
 // writeMessage writes an object to every location, and fails if one location does.

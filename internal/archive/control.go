@@ -75,6 +75,37 @@ func (archive Archive) WriteRecord(ctx context.Context, record *statev1.ArchiveR
 	return archive.writeMessage(ctx, controlCollection.formatName(baseName), record)
 }
 
+// RepairRecord writes record to location unless that has an intact one of its version, and deletes the damaged ones. Unlike
+// a segment or a snapshot, a record is not replaced in the course of time.
+func (archive Archive) RepairRecord(ctx context.Context, location Location, record *statev1.ArchiveRecord) error {
+	archive = archive.SelectLocation(location)
+	names, err := location.listNames(ctx, controlCollection)
+	if err != nil {
+		return err
+	}
+	isIntact, prefix := false, fmt.Sprintf("record.%020d.", record.Settings.GetVersion())
+	var damagedNames []string
+	for _, name := range names {
+		if !strings.HasPrefix(name, prefix) || strings.SplitN(name, ".", 4)[3] != formatEpoch(record.Epoch) {
+			continue
+		}
+		switch err := archive.readMessage(ctx, controlCollection.formatName(name), &statev1.ArchiveRecord{}); {
+		case err == nil:
+			isIntact = true
+		case errors.Is(err, repository.ErrCorrupt):
+			damagedNames = append(damagedNames, name)
+		default:
+			return err
+		}
+	}
+	if !isIntact {
+		if err := archive.WriteRecord(ctx, record); err != nil {
+			return err
+		}
+	}
+	return archive.deleteObjects(ctx, controlCollection, damagedNames)
+}
+
 // Control is the content of a location's control collection.
 type Control struct {
 	// Records has the newest record of each epoch. If several changes have competed for one version, it lists the

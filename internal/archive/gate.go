@@ -34,12 +34,17 @@ type Gate[Waiter any] struct {
 	term, inheritedIndex uint64
 	// billionths is the share in force. It falls before a segment states a lower one, and rises after one has counted.
 	billionths uint64
+	// stated is the share of the latest segment.
+	stated StatedShare
 	// sealed has the costs that precede the latest segment, and open the later ones.
 	sealed, open costSum
 	isHalfSpent  bool
 
 	waiters []waiter[Waiter]
 }
+
+// StatedShare is the share that a segment states. Two are equal only if no segment between them states another.
+type StatedShare struct{ billionths, changeCount uint64 }
 
 // costSum has the costs of entries up to lastIndex, by policy ID.
 type costSum struct {
@@ -109,9 +114,14 @@ func (gate *Gate[Waiter]) HasRoom(costUnits []uint64, policies []*pomonav1.Polic
 	return gate.fitsShare(costUnits, policies, gate.billionths)
 }
 
+// canCharge reports whether a hold of units can admit any patient of a policy, which the node may not know yet.
+func canCharge(units uint64, policyID int, policies []*pomonav1.Policy) bool {
+	return units > 0 && (policyID >= len(policies) || units <= policies[policyID].CapacityUnits)
+}
+
 func (gate *Gate[Waiter]) fitsShare(costUnits []uint64, policies []*pomonav1.Policy, billionths uint64) bool {
 	for policyID, units := range costUnits {
-		if units == 0 {
+		if !canCharge(units, policyID, policies) {
 			continue
 		} else if policyID >= len(policies) {
 			return false
@@ -129,6 +139,7 @@ func (gate *Gate[Waiter]) fitsShare(costUnits []uint64, policies []*pomonav1.Pol
 
 // AdmitCosts reports whether the result of the entry at index and term may leave at once, and then counts its costs.
 // barrierIndex is that of the last entry, such as an enrollment, on which a cost must not depend unless it is archived.
+// It may modify costUnits.
 func (gate *Gate[Waiter]) AdmitCosts(index, term, barrierIndex uint64, costUnits []uint64, policies []*pomonav1.Policy) bool {
 	if term > gate.term {
 		gate.term, gate.inheritedIndex = term, index-1
@@ -140,6 +151,11 @@ func (gate *Gate[Waiter]) AdmitCosts(index, term, barrierIndex uint64, costUnits
 		return false
 	}
 	gate.isHalfSpent = gate.isHalfSpent || !gate.fitsShare(costUnits, policies, gate.billionths/2)
+	for policyID, units := range costUnits {
+		if !canCharge(units, policyID, policies) {
+			costUnits[policyID] = 0
+		}
+	}
 	gate.open.addCosts(index, costUnits)
 	return true
 }
@@ -175,16 +191,23 @@ func (gate *Gate[Waiter]) takeWaiters(isTaken func(waiter[Waiter]) bool) (values
 }
 
 // StartRun must precede the reading of the log for a segment that states billionths.
-func (gate *Gate[Waiter]) StartRun(billionths uint64) {
+func (gate *Gate[Waiter]) StartRun(billionths uint64) StatedShare {
+	if billionths != gate.stated.billionths {
+		gate.stated = StatedShare{billionths, gate.stated.changeCount + 1}
+	}
 	gate.billionths, gate.isHalfSpent = min(gate.billionths, billionths), false
 	gate.sealed.addCosts(gate.open.lastIndex, gate.open.units)
 	gate.open.reset()
+	return gate.stated
 }
 
 // CountRun records that a segment with the entries in (previousIndex, lastIndex] has counted.
-func (gate *Gate[Waiter]) CountRun(previousIndex, lastIndex, billionths uint64) {
+func (gate *Gate[Waiter]) CountRun(previousIndex, lastIndex uint64, stated StatedShare) {
 	if previousIndex <= gate.GetWrittenIndex() && lastIndex > gate.GetWrittenIndex() {
-		gate.writtenIndex, gate.billionths = lastIndex, billionths
+		// A later segment with a lower share may be stored without counting, and a restore would then charge that.
+		if gate.writtenIndex = lastIndex; stated == gate.stated {
+			gate.billionths = stated.billionths
+		}
 		gate.RecordRestorable(0, 0)
 	}
 }

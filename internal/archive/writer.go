@@ -44,9 +44,11 @@ type LocationState struct {
 	Name string
 
 	isDegraded bool
-	// err is the result of the latest write that has ended.
-	err     error
-	pending []*Write
+	// err is the result of the newest write that has ended, which started at answeredTime. One stuck write says nothing
+	// about a location that has answered a later one.
+	err          error
+	answeredTime time.Time
+	pending      []*Write
 	// missTime is the start of the oldest write that the location lacks, and that no running backfill covers.
 	// backfillMissTime is the same for those that it does cover.
 	missTime, backfillMissTime time.Time
@@ -91,7 +93,10 @@ func (writer *SegmentWriter) StartWrite(hasSegment bool, now time.Time) *Write {
 // FinishAttempt records the result of one of write's targets.
 func (writer *SegmentWriter) FinishAttempt(write *Write, location *LocationState, err error, now time.Time) {
 	location.pending = slices.DeleteFunc(location.pending, func(other *Write) bool { return other == write })
-	if location.err = err; err != nil {
+	if !write.startTime.Before(location.answeredTime) {
+		location.err, location.answeredTime = err, write.startTime
+	}
+	if err != nil {
 		if location.isDegraded = true; write.hasSegment {
 			location.RecordMiss(write.startTime)
 		}
@@ -152,13 +157,15 @@ func (writer *SegmentWriter) GetFailure(now time.Time) error {
 
 // GetFailure returns nil if the location works.
 func (location *LocationState) GetFailure(now time.Time) error {
-	if location.err == nil && len(location.pending) > 0 && now.Sub(location.pending[0].startTime) >= stallTimeout {
+	if location.err == nil && slices.ContainsFunc(location.pending, func(write *Write) bool {
+		return write.startTime.After(location.answeredTime) && now.Sub(write.startTime) >= stallTimeout
+	}) {
 		return fmt.Errorf("archive location %s: a write has had no answer for more than %v", location.Name, stallTimeout)
 	}
 	return location.err
 }
 
-// HasFailed reports whether the latest write that has ended was a failure.
+// HasFailed reports whether the newest write that has ended was a failure.
 func (location *LocationState) HasFailed() bool { return location.err != nil }
 
 // GetLag returns the age of the oldest segment that the location lacks, or zero.

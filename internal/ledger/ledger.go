@@ -167,6 +167,7 @@ func runNode(
 	monitoring.Register(ctx, controller)
 	running.Go(func() { controller.FollowBacklog(backgroundCtx, host) })
 	archives := archiver.New(configuration, archiveKey, host, placements, logger)
+	monitoring.Register(ctx, archives)
 	groups := router.New(backgroundCtx, router.Options{
 		Host:       host,
 		Archiver:   archives,

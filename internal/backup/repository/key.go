@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
@@ -62,13 +64,19 @@ func (key *Key) computeDigest(collection string, content []byte) []byte {
 	return digest.Sum(nil)
 }
 
+var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (key *Key) encryptObject(content []byte) ([]byte, error) {
-	var object bytes.Buffer
-	writer, err := age.Encrypt(&object, key.recipient)
+	compressed := compressionBuffers.Get().(*[]byte)
+	defer compressionBuffers.Put(compressed)
+	*compressed = key.encoder.EncodeAll(content, slices.Grow((*compressed)[:0], key.encoder.MaxEncodedSize(len(content))))
+	// age adds a header of under 2 KiB, and 16 bytes to each 64 KiB.
+	object := bytes.NewBuffer(make([]byte, 0, len(*compressed)+len(*compressed)/4096+2048))
+	writer, err := age.Encrypt(object, key.recipient)
 	if err != nil {
 		return nil, err
 	}
-	_, err = writer.Write(key.encoder.EncodeAll(content, nil))
+	_, err = writer.Write(*compressed)
 	err = errors.Join(err, writer.Close())
 	return object.Bytes(), err
 }

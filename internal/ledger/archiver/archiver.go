@@ -63,6 +63,8 @@ type Archiver struct {
 	outage atomic.Pointer[error]
 	// snapshotSlot admits one periodic snapshot at a time.
 	snapshotSlot chan struct{}
+	// segmentCount and waitCount are metrics.
+	segmentCount, waitCount atomic.Uint64
 
 	mutex sync.Mutex // guards the fields below, and the locations' states
 	// locations[i] has writer.Locations[i].

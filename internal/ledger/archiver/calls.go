@@ -21,10 +21,15 @@ var ErrUnavailable = errors.New("the archive cannot be written")
 type heldResult struct {
 	result []byte
 	done   func([]byte, error)
+	// isShown makes a failure carry the result, with which a coordinator continues a withdrawal at a kept token.
+	isShown bool
 }
 
-func newUnarchivedError(cause error) error {
-	return fmt.Errorf("%w, so a restore could lose the call's effect; repeat the call until it succeeds: %w", ErrUnavailable, cause)
+func (held heldResult) fail(cause error) {
+	if !held.isShown {
+		held.result = nil
+	}
+	held.done(held.result, fmt.Errorf("%w, so a restore could lose the call's effect; repeat the call until it succeeds: %w", ErrUnavailable, cause))
 }
 
 // isRequiredLocked reports whether the group's results wait. In an upgraded ledger they do from its first snapshot, so that
@@ -60,12 +65,13 @@ func (archiver *Archiver) updateGate(group *group, update func()) {
 	}
 }
 
-// deliverAndUnlock passes result to done once index is archived. Index zero is no wait.
-func (archiver *Archiver) deliverAndUnlock(group *group, index uint64, result []byte, done func([]byte, error)) {
+// deliverAndUnlock delivers held once index is archived. Index zero is no wait.
+func (archiver *Archiver) deliverAndUnlock(group *group, index uint64, held heldResult) {
 	mustWait := !group.gate.IsArchived(index) && archiver.isRequiredLocked(group)
 	outage := archiver.outage.Load()
 	if mustWait && outage == nil {
-		group.gate.AddWaiter(index, heldResult{result, done}, time.Now())
+		group.gate.AddWaiter(index, held, time.Now())
+		archiver.waitCount.Add(1)
 	}
 	needsWakeup := !group.isUrgent && group.gate.IsUrgent()
 	group.isUrgent = group.isUrgent || needsWakeup
@@ -74,9 +80,9 @@ func (archiver *Archiver) deliverAndUnlock(group *group, index uint64, result []
 		notify(archiver.wakeups)
 	}
 	if !mustWait {
-		done(result, nil)
+		held.done(held.result, nil)
 	} else if outage != nil {
-		done(nil, newUnarchivedError(*outage))
+		held.fail(*outage)
 	}
 }
 
@@ -86,17 +92,15 @@ func (archiver *Archiver) newFilter(isSampled bool) replication.ResultFilter {
 		id := sharding.GroupID(groupID)
 		group, awaitedIndex := archiver.groups[id], outcome.Index
 		_, barrierIndex := archiver.lockGate(group)
-		if rule := FindRule(id, command, isSampled); rule == RuleCountHold || rule == RuleCountAdmission {
-			if rule == RuleCountAdmission {
-				barrierIndex = 0
-			}
+		rule := FindRule(id, command, isSampled)
+		if rule == RuleCountHold || rule == RuleCountAdmission {
 			var isCounted bool
 			group.costUnits, isCounted = AppendCosts(group.costUnits[:0], id, command, outcome.Result)
 			if !isCounted || !isSampled && group.gate.AdmitCosts(outcome.Index, outcome.Term, barrierIndex, group.costUnits, archiver.GetPolicies()) {
 				awaitedIndex = 0
 			}
 		}
-		archiver.deliverAndUnlock(group, awaitedIndex, outcome.Result, done)
+		archiver.deliverAndUnlock(group, awaitedIndex, heldResult{outcome.Result, done, rule == RuleApplyAndWait})
 	}
 }
 
@@ -181,7 +185,7 @@ func (archiver *Archiver) Query(ctx context.Context, groupID uint32, query []byt
 func (archiver *Archiver) deliverQueryResult(id sharding.GroupID, result []byte, done func([]byte, error)) {
 	group := archiver.groups[id]
 	_, barrierIndex := archiver.lockGate(group)
-	archiver.deliverAndUnlock(group, barrierIndex, result, done)
+	archiver.deliverAndUnlock(group, barrierIndex, heldResult{result: result, done: done})
 }
 
 // QueryLocal queries this node's replica, which may be a follower. It fails where the leader's result would wait.
@@ -212,7 +216,7 @@ func (archiver *Archiver) Flush(timeout time.Duration) {
 		if archiver.lockGate(group); !group.isLeading || group.gate.NeedsSnapshot() {
 			appliedIndex = 0
 		}
-		archiver.deliverAndUnlock(group, appliedIndex, nil, func([]byte, error) { results <- struct{}{} })
+		archiver.deliverAndUnlock(group, appliedIndex, heldResult{done: func([]byte, error) { results <- struct{}{} }})
 	}
 	for range archiver.groups {
 		select {

@@ -14,8 +14,10 @@ import (
 const (
 	// passesPerSnapshot is how often the catalog's leader prunes and compares the locations in one snapshot interval.
 	passesPerSnapshot = 10
-	// Maintenance takes at most 1/maintenancePauseFactor of the time, however long the listings are.
+	// A pause of maintenancePauseFactor times the last pass, up to maxMaintenancePause, keeps a location that is always slow
+	// from causing continuous listings.
 	maintenancePauseFactor = 10
+	maxMaintenancePause    = 10 * time.Second
 )
 
 // runMaintenance copies to each location the segments of this node that it has missed. The catalog's leader copies every
@@ -33,9 +35,7 @@ func (archiver *Archiver) runMaintenance(ctx context.Context) {
 		if isFullPass {
 			// Pruning comes first, so that the backfill copies nothing obsolete.
 			for index, location := range locations {
-				if errs[index] = archiver.checkLocation(ctx, location, working.Locations[index]); errs[index] == nil {
-					errs[index] = working.PruneLocation(ctx, working.Locations[index], archiver.groupIDs)
-				}
+				errs[index] = archiver.maintainLocation(ctx, location, working.Locations[index])
 			}
 			passTime = time.Now()
 		}
@@ -55,8 +55,21 @@ func (archiver *Archiver) runMaintenance(ctx context.Context) {
 			}
 			archiver.mutex.Unlock()
 		}
-		pause = max(archive.FlushInterval, min(maintenancePauseFactor*time.Since(startTime), passInterval))
+		pause = max(archive.FlushInterval, min(maintenancePauseFactor*time.Since(startTime), maxMaintenancePause))
 	}
+}
+
+// maintainLocation prunes a location, and checks that a restore could read its records.
+func (archiver *Archiver) maintainLocation(ctx context.Context, location *location, target archive.Location) error {
+	current := archiver.placements.GetPlacement()
+	if err := archiver.checkLocation(ctx, location, target); err != nil {
+		return err
+	}
+	if err := archiver.epoch.RepairRecord(ctx, target, archiver.newRecord(current.LedgerId, current.Archive)); err != nil {
+		return err
+	}
+	_, err := target.ReadControl(ctx, archiver.epoch.Key)
+	return errors.Join(err, archiver.epoch.PruneLocation(ctx, target, archiver.groupIDs))
 }
 
 func (archiver *Archiver) backfillLocation(ctx context.Context, working archive.Archive, targetIndex int, copiesAll bool) error {

@@ -27,8 +27,9 @@ const (
 
 // countedRun is what a group's gate learns when a segment counts.
 type countedRun struct {
-	group                                *group
-	previousIndex, lastIndex, billionths uint64
+	group                    *group
+	previousIndex, lastIndex uint64
+	stated                   archive.StatedShare
 }
 
 // segmentLoop belongs to the goroutine of [Archiver.writeSegments].
@@ -114,8 +115,11 @@ func (loop *segmentLoop) countWrites() {
 		delete(loop.runsByWrite, write)
 	}
 	for _, write := range counted {
+		if len(loop.runsByWrite[write]) > 0 {
+			loop.segmentCount.Add(1)
+		}
 		for _, run := range loop.runsByWrite[write] {
-			loop.updateGate(run.group, func() { run.group.gate.CountRun(run.previousIndex, run.lastIndex, run.billionths) })
+			loop.updateGate(run.group, func() { run.group.gate.CountRun(run.previousIndex, run.lastIndex, run.stated) })
 			loop.proposeMark(run.group)
 		}
 		delete(loop.runsByWrite, write)
@@ -155,13 +159,13 @@ func (loop *segmentLoop) expireWaiters() (isUrgent bool) {
 		for _, held := range expired {
 			switch {
 			case outage != nil:
-				held.done(nil, newUnarchivedError(*outage))
+				held.fail(*outage)
 			case loop.getSettings().GetVersion() == 0:
-				held.done(nil, newUnarchivedError(errors.New("the catalog's leader has not added its locations: see 'pomona status'")))
+				held.fail(errors.New("the catalog's leader has not added its locations: see 'pomona status'"))
 			case needsSnapshot:
-				held.done(nil, newUnarchivedError(fmt.Errorf("a snapshot of %s must be completed first", group.id)))
+				held.fail(fmt.Errorf("a snapshot of %s must be completed first", group.id))
 			default:
-				held.done(nil, newUnarchivedError(fmt.Errorf("no write has counted for %v", maxWaitDuration)))
+				held.fail(fmt.Errorf("no write has counted for %v", maxWaitDuration))
 			}
 		}
 	}
@@ -222,9 +226,9 @@ func (loop *segmentLoop) readRuns(ctx context.Context, segment *archive.Segment)
 	// A random first group keeps a full segment from always leaving out the same ones.
 	for offset, first := 0, rand.IntN(len(loop.groupIDs)); offset < len(loop.groupIDs); offset++ {
 		group := loop.groups[sharding.GroupID(loop.groupIDs[(first+offset)%len(loop.groupIDs)])]
-		run := loop.readRun(ctx, group, segment.MaxUnarchivedBillionths, &remainingBytes)
+		run, stated := loop.readRun(ctx, group, segment.MaxUnarchivedBillionths, &remainingBytes)
 		if len(run.Entries) > 0 {
-			runs, loop.hasWritten[group.id] = append(runs, countedRun{group, run.PreviousIndex, run.GetLastIndex(), segment.MaxUnarchivedBillionths}), true
+			runs, loop.hasWritten[group.id] = append(runs, countedRun{group, run.PreviousIndex, run.GetLastIndex(), stated}), true
 		} else {
 			loop.proposeMark(group)
 		}
@@ -237,15 +241,15 @@ func (loop *segmentLoop) readRuns(ctx context.Context, segment *archive.Segment)
 }
 
 // readRun reads all new entries of a group that this node leads. A former leader reads only those that its results await.
-func (loop *segmentLoop) readRun(ctx context.Context, group *group, billionths uint64, remainingBytes *int) archive.Run {
+func (loop *segmentLoop) readRun(ctx context.Context, group *group, billionths uint64, remainingBytes *int) (archive.Run, archive.StatedShare) {
 	appliedIndex := loop.host.GetAppliedIndex(uint32(group.id))
 	loop.lockGate(group)
-	group.gate.StartRun(billionths)
+	stated := group.gate.StartRun(billionths)
 	run := archive.Run{GroupID: uint32(group.id), RestorableIndex: group.gate.GetRestorableIndex(), PreviousIndex: group.gate.GetWrittenIndex()}
 	isLeading, awaitedIndex := group.isLeading, group.gate.GetAwaitedIndex()
 	group.mutex.Unlock()
 	if hasEntries := awaitedIndex > run.PreviousIndex || isLeading && appliedIndex > run.PreviousIndex; !hasEntries || *remainingBytes <= 0 {
-		return run
+		return run, stated
 	}
 	isDecisionGroup := group.id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION
 	// After an error the replica has stopped, and the entries that were read are committed all the same.
@@ -260,9 +264,10 @@ func (loop *segmentLoop) readRun(ctx context.Context, group *group, billionths u
 		run.Entries = append(run.Entries, archived)
 		return *remainingBytes > 0 && (isLeading || run.GetLastIndex() < awaitedIndex)
 	})
-	if isDropped && len(run.Entries) == 0 {
+	if isDropped {
+		run.Entries = nil
 		loop.updateGate(group, func() { group.gate.SkipEntries(appliedIndex) })
 		notify(group.snapshotWakeups)
 	}
-	return run
+	return run, stated
 }

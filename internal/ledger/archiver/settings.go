@@ -205,16 +205,20 @@ func (archiver *Archiver) openLocations(listed []*pomonav1.ArchiveLocation) (arc
 	return opened, nil
 }
 
+func (archiver *Archiver) newRecord(ledgerID uint64, settings *pomonav1.ArchiveSettings) *statev1.ArchiveRecord {
+	layout := archiver.configuration.Ledger
+	return &statev1.ArchiveRecord{
+		Epoch: archiver.epoch.Epoch, DeploymentId: archiver.configuration.Identity.GetManifest().DeploymentID.String(), LedgerId: ledgerID,
+		ShardCount: uint32(layout.ShardCount), DecisionGroupCount: uint32(layout.DecisionGroupCount), Settings: settings,
+	}
+}
+
 // writeRecord gives next its version, and writes it to its locations. removed, unless it is nil, is emptied into them first.
 func (archiver *Archiver) writeRecord(
 	ctx context.Context, current *statev1.Placement, next *pomonav1.ArchiveSettings, removed *pomonav1.ArchiveLocation,
 ) error {
 	next.Version = current.Archive.GetVersion() + 1
-	settings := archiver.configuration.Ledger
-	record := &statev1.ArchiveRecord{
-		Epoch: archiver.epoch.Epoch, DeploymentId: archiver.configuration.Identity.GetManifest().DeploymentID.String(), LedgerId: current.LedgerId,
-		ShardCount: uint32(settings.ShardCount), DecisionGroupCount: uint32(settings.DecisionGroupCount), Settings: next,
-	}
+	record := archiver.newRecord(current.LedgerId, next)
 	targets, err := archiver.openLocations(next.Locations)
 	if err != nil {
 		return err

@@ -31,7 +31,8 @@ type snapshotSchedule struct {
 	dueTime time.Time
 }
 
-// takeSnapshots takes one when the gate needs it, after the removal of a location, and periodically.
+// takeSnapshots takes one when the gate needs it, after the removal of a location, and periodically. An idle group
+// takes them too, because that replaces its damaged objects.
 func (archiver *Archiver) takeSnapshots(ctx context.Context, group *group) {
 	var schedule snapshotSchedule
 	for delay := time.Duration(0); sleep(ctx, delay, group.snapshotWakeups); {
@@ -59,7 +60,7 @@ func (archiver *Archiver) takeDueSnapshot(ctx context.Context, group *group, sch
 		isUrgent = group.gate.NeedsSnapshot() || group.isOutdated || schedule.parent == nil
 	})
 	if !isUrgent {
-		if time.Now().Before(schedule.dueTime) || archiver.host.GetAppliedIndex(uint32(group.id)) <= schedule.parent.Index {
+		if time.Now().Before(schedule.dueTime) {
 			return nil
 		}
 		select {

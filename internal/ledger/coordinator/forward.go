@@ -112,26 +112,38 @@ func (coordinator *Coordinator) WithdrawTokens(
 	parts := coordinator.splitTokens(tokens)
 	unknown, errs := make([][]uint32, len(parts)), make([]error, len(parts))
 	runInParallel(len(parts), func(index int) {
-		errs[index] = parts[index].visitBatches(func(batch shardTokens) error {
+		var unarchivedErr error
+		err := parts[index].visitBatches(func(batch shardTokens) error {
 			offsets, err := coordinator.withdrawBatch(ctx, caller, hospital, batch)
 			unknown[index] = appendSelected(unknown[index], batch.positions, offsets)
-			return err
+			return deferUnarchived(err, &unarchivedErr)
 		})
+		errs[index] = cmp.Or(err, unarchivedErr)
 	})
 	return slices.Sorted(slices.Values(slices.Concat(unknown...))), cmp.Or(errs...)
+}
+
+// deferUnarchived returns err, unless only the archive has failed: that error goes to deferred. A withdrawal so takes effect
+// on all of its tokens while no location works, and is still not acknowledged.
+func deferUnarchived(err error, deferred *error) error {
+	if !router.IsUnarchived(err) {
+		return err
+	}
+	*deferred = err
+	return nil
 }
 
 // withdrawBatch returns the offsets in batch of the tokens that hospital has not enrolled.
 func (protocol *Protocol) withdrawBatch(
 	ctx context.Context, caller *statev1.Caller, hospital string, batch shardTokens,
-) (unknownOffsets []uint32, err error) {
+) (unknownOffsets []uint32, unarchivedErr error) {
 	makeCommand := func(part shardTokens) *statev1.ShardCommand {
 		withdrawal := &statev1.WithdrawPatients{Hospital: hospital, TokenDigests: part.digests, Caller: caller}
 		return &statev1.ShardCommand{Operation: &statev1.ShardCommand_WithdrawPatients{WithdrawPatients: withdrawal}}
 	}
 	for parts, isForwarded := []shardTokens{batch}, false; len(parts) > 0; isForwarded = true {
 		results, err := protocol.proposeToShards(ctx, parts, makeCommand)
-		if err != nil {
+		if err := deferUnarchived(err, &unarchivedErr); err != nil {
 			return nil, err
 		}
 		if !isForwarded {
@@ -143,5 +155,5 @@ func (protocol *Protocol) withdrawBatch(
 		}
 		parts = protocol.splitDigests(keptDigests, nil)
 	}
-	return unknownOffsets, nil
+	return unknownOffsets, unarchivedErr
 }

@@ -233,17 +233,17 @@ func (token tokenBudget) describeMerge(isDuplicate bool) {
 func (protocol *Protocol) ProposeToPerson(
 	ctx context.Context, hospital string, digest []byte,
 	makeCommand func(hospital string, digest []byte) *statev1.ShardCommand,
-) error {
+) (unarchivedErr error) {
 	for isForwarded := false; len(digest) > 0; isForwarded = true {
 		id, result := sharding.MakeShardID(protocol.findShard(digest)), &statev1.ShardResult{}
 		call := router.Call{GroupID: id, Request: makeCommand(hospital, digest), Result: result}
-		if err := protocol.runCall(ctx, call); isForwarded && apierror.GetReason(err) == apierror.UnknownPatient {
+		if err := deferUnarchived(protocol.runCall(ctx, call), &unarchivedErr); isForwarded && apierror.GetReason(err) == apierror.UnknownPatient {
 			// A restore has lost the kept token. It stays suspended until a repeated merge has read the duplicate.
-			return nil
+			return unarchivedErr
 		} else if err != nil {
 			return err
 		}
 		hospital, digest = "", result.KeptDigests
 	}
-	return nil
+	return unarchivedErr
 }

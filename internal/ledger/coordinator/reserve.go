@@ -7,13 +7,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
@@ -116,12 +114,10 @@ func collectAnswers(calls []router.Call, cohort *Cohort) ([]*statev1.ShardPatien
 		case apierror.GetReason(call.Err) == apierror.Stale:
 			// The transaction is decided, and Admit will return its outcome.
 			return nil, nil
-		case apierror.GetReason(call.Err) == apierror.Overloaded:
+		case apierror.GetReason(call.Err) == apierror.Overloaded, router.IsUnarchived(call.Err):
 			refusal = call.Err
 		case !apierror.IsRetryable(call.Err):
 			return nil, call.Err
-		case strings.Contains(call.Err.Error(), archiver.ErrUnavailable.Error()):
-			refusal = call.Err
 		}
 	}
 	if err := cohort.CheckMajority(len(answers)); err != nil {

@@ -122,7 +122,8 @@ func (call *pendingCall) retryUntilAnswered(ctx context.Context) (any, error) {
 		if !apierror.IsRetryable(result.err) {
 			return result.response, result.err
 		}
-		if cause == nil || apierror.GetDetail(result.cause) != nil {
+		// A node's answer at the deadline says only that the deadline has passed.
+		if cause == nil || apierror.GetDetail(result.cause) != nil && time.Until(deadline) > minSmallBackoff {
 			cause = result.cause
 		}
 		retryDelay := apierror.GetRetryDelay(result.err)

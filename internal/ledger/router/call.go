@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -45,8 +46,7 @@ func WithOverloadRetry(ctx context.Context) context.Context {
 
 type sampledKey struct{}
 
-// WithSampling marks the commands of a sampled direct transaction, whose results wait for the archive. Only those of
-// cluster version 4 may be marked.
+// WithSampling marks the commands of a sampled direct transaction, whose results wait for the archive.
 func WithSampling(ctx context.Context) context.Context {
 	return context.WithValue(ctx, sampledKey{}, true)
 }
@@ -158,7 +158,7 @@ func (pending *pendingCall) finishAttempt(result *peerv1.CallResult) {
 	switch {
 	case result.Error.GetReason() == apierror.Overloaded && pending.canRetryOverload():
 		time.AfterFunc(fullQueueRetryDelay, pending.startAttempt)
-	case result.Error.GetReason() != apierror.Unavailable, result.IsFinal:
+	case result.Error.GetReason() != apierror.Unavailable, result.IsUnarchived:
 		pending.setResult(result)
 	case pending.hasExpired():
 		// A timeout says nothing about who leads, and a new view would cancel and repeat all other calls.
@@ -218,10 +218,26 @@ func (pending *pendingCall) waitForAnswer() *peerv1.CallResult {
 // waitForResult decodes the answer into result.
 func (pending *pendingCall) waitForResult(result machineResult) error {
 	answer := pending.waitForAnswer()
-	if answer.Error != nil {
+	if answer.IsUnarchived {
+		// The archive's error prevails over a rejection, which a restore could also undo.
+		_ = decodeResult(pending.id, answer.Payload, result)
+		return unarchivedError{apierror.FromDetail(answer.Error)}
+	} else if answer.Error != nil {
 		return apierror.FromDetail(answer.Error)
 	}
 	return decodeResult(pending.id, answer.Payload, result)
+}
+
+// unarchivedError is the API error of a call whose leader cannot write the archive.
+type unarchivedError struct{ error }
+
+func (err unarchivedError) Unwrap() error { return err.error }
+
+// IsUnarchived reports whether a call has failed only because its leader cannot write the archive. The result of a command
+// with [archiver.RuleApplyAndWait] is then valid, and must not be acknowledged.
+func IsUnarchived(err error) bool {
+	_, isUnarchived := errors.AsType[unarchivedError](err)
+	return isUnarchived
 }
 
 func (router *Router) callNode(

@@ -78,7 +78,9 @@ func newCallResult(id sharding.GroupID, payload []byte, err error) *peerv1.CallR
 		return &peerv1.CallResult{Error: refusal}
 	}
 	result := newUnavailableResult(err)
-	result.IsFinal = errors.Is(err, archiver.ErrUnavailable)
+	if errors.Is(err, archiver.ErrUnavailable) {
+		result.IsUnarchived, result.Payload = true, payload
+	}
 	if notLeader, found := errors.AsType[*replication.NotLeaderError](err); found {
 		result.LeaderNodeId = notLeader.LeaderID
 	}

@@ -52,8 +52,8 @@ func isSampled(mechanism *pomonav1.Mechanism) bool { return cmp.Or(mechanism.Get
 
 // markSampling makes the results of a sampled transaction wait for the archive. A restore could not bound what a later
 // merge must charge for such a transaction without its access record.
-func (service *Service) markSampling(ctx context.Context, mechanism *pomonav1.Mechanism) context.Context {
-	if isSampled(mechanism) && service.members.Placements.GetClusterVersion() >= clusterversion.Fourth {
+func markSampling(ctx context.Context, mechanism *pomonav1.Mechanism) context.Context {
+	if isSampled(mechanism) {
 		return router.WithSampling(ctx)
 	}
 	return ctx
@@ -115,7 +115,7 @@ func (service *Service) reserveBudget(
 	if service.members.Placements.GetClusterVersion() >= clusterversion.Third {
 		minShardCount = uint32(cohort.GetMinShardCount())
 	}
-	reservation, err := service.coordinator.ReserveTransaction(service.markSampling(ctx, request.Mechanism), group, &statev1.OpenTransaction{
+	reservation, err := service.coordinator.ReserveTransaction(markSampling(ctx, request.Mechanism), group, &statev1.OpenTransaction{
 		Id:             id,
 		RequestDigest:  hashRequest(request),
 		CostUnits:      costUnits,
@@ -195,7 +195,7 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 	commit := &statev1.Commit{Subject: decision.MakeTransactionSubject(id), RequestDigest: hashRequest(request)}
 	commit.Sampled = isSampled(request.Mechanism)
 	commit.Actor, commit.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
-	ctx = service.markSampling(ctx, request.Mechanism)
+	ctx = markSampling(ctx, request.Mechanism)
 	outcome, err := service.proposeCommit(ctx, request.Key, service.newTenantStaging(ctx), commit, request.Mechanism, uncharged)
 	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, err
 }

@@ -34,6 +34,8 @@ type Options struct {
 	Directory string
 	// Topology is the cluster's size. A zero field takes the default.
 	Topology localcluster.Topology
+	// ArchiveLocations replace the one in Directory.
+	ArchiveLocations []string
 	// IsSoak records memory and disk use over time, which the report then requires to be flat.
 	IsSoak bool
 	// HasRollingRestart restarts every process in turn, from a fifth of the duration on. The
@@ -79,6 +81,7 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 			Directory:        options.Directory,
 			BinaryPath:       options.BinaryPath,
 			Topology:         topology,
+			ArchiveLocations: options.ArchiveLocations,
 			ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, injector.ConfigureProcess),
 			OmitsLedgerID:    options.Upgrade.OldBinaryPath != "",
 		},

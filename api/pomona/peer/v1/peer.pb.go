@@ -271,8 +271,9 @@ type CallResult struct {
 	Error *v1.Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// With error, or for a forwarded call: the leader that the node knows of, or zero.
 	LeaderNodeId uint64 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	// With error: the leader has refused, so no other node would succeed.
-	IsFinal       bool `protobuf:"varint,4,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// With error: the leader cannot write the archive. payload is also set for a
+	// command that takes effect all the same, such as a withdrawal.
+	IsUnarchived  bool `protobuf:"varint,4,opt,name=is_unarchived,json=isUnarchived,proto3" json:"is_unarchived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,9 +329,9 @@ func (x *CallResult) GetLeaderNodeId() uint64 {
 	return 0
 }
 
-func (x *CallResult) GetIsFinal() bool {
+func (x *CallResult) GetIsUnarchived() bool {
 	if x != nil {
-		return x.IsFinal
+		return x.IsUnarchived
 	}
 	return false
 }
@@ -1051,13 +1052,13 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_sampled\x18\x03 \x01(\bR\tisSampled\"I\n" +
 	"\x13ExecuteCallResponse\x122\n" +
-	"\x06result\x18\x01 \x01(\v2\x1a.pomona.peer.v1.CallResultR\x06result\"\x8f\x01\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.pomona.peer.v1.CallResultR\x06result\"\x99\x01\n" +
 	"\n" +
 	"CallResult\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12$\n" +
-	"\x0eleader_node_id\x18\x03 \x01(\x04R\fleaderNodeId\x12\x19\n" +
-	"\bis_final\x18\x04 \x01(\bR\aisFinal\"\xb2\x02\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\x04R\fleaderNodeId\x12#\n" +
+	"\ris_unarchived\x18\x04 \x01(\bR\fisUnarchived\"\xb2\x02\n" +
 	"\bDatagram\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12<\n" +
 	"\arequest\x18\x02 \x01(\v2\".pomona.peer.v1.ExecuteCallRequestR\arequest\x12\x1d\n" +

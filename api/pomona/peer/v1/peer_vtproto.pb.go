@@ -213,9 +213,9 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsFinal {
+	if m.IsUnarchived {
 		i--
-		if m.IsFinal {
+		if m.IsUnarchived {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1102,7 +1102,7 @@ func (m *CallResult) SizeVT() (n int) {
 	if m.LeaderNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderNodeId))
 	}
-	if m.IsFinal {
+	if m.IsUnarchived {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1904,7 +1904,7 @@ func (m *CallResult) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFinal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnarchived", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1921,7 +1921,7 @@ func (m *CallResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsFinal = bool(v != 0)
+			m.IsUnarchived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,114 @@
+package archive
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+var errTestFull = errors.New("no space left")
+
+// writerFixture has two locations, and a clock that only the test moves.
+type writerFixture struct {
+	SegmentWriter
+	t             *testing.T
+	now           time.Time
+	first, second *LocationState
+}
+
+func newWriterFixture(t *testing.T) *writerFixture {
+	f := &writerFixture{t: t, now: time.Unix(1000, 0), first: &LocationState{Name: "first"}, second: &LocationState{Name: "second"}}
+	f.Locations = []*LocationState{f.first, f.second}
+	return f
+}
+
+// startWrite starts a segment after delay, which the locations in successes answer at once.
+func (f *writerFixture) startWrite(delay time.Duration, successes ...*LocationState) *Write {
+	f.now = f.now.Add(delay)
+	write := f.StartWrite(true, f.now)
+	for _, location := range successes {
+		f.FinishAttempt(write, location, nil, f.now)
+	}
+	return write
+}
+
+func (f *writerFixture) checkCounted(delay time.Duration, expectedCount int) {
+	f.t.Helper()
+	f.now = f.now.Add(delay)
+	if counted, _ := f.TakeDecided(f.now); len(counted) != expectedCount {
+		f.t.Errorf("%d writes count, expected %d", len(counted), expectedCount)
+	}
+}
+
+func TestHungLocationDelaysOneWriteAndIsAwaitedAgainAfterItsRecovery(t *testing.T) {
+	f := newWriterFixture(t)
+	hung := []*Write{f.startWrite(0, f.first)}
+	missTime := f.now
+	if decisionTime, _ := f.GetNextDecisionTime(); !decisionTime.Equal(f.now.Add(secondCopyTimeout)) {
+		t.Errorf("the next decision is at %v, expected after secondCopyTimeout", decisionTime)
+	}
+	f.checkCounted(secondCopyTimeout-1, 0)
+	f.checkCounted(1, 1)
+	for range 10 {
+		if write := f.startWrite(time.Second, f.first); write.HasTarget(f.second) {
+			hung = append(hung, write)
+		}
+		f.checkCounted(0, 1)
+	}
+	if len(hung) != maxPendingCount || f.second.GetFailure(f.now) == nil || f.GetFailure(f.now) != nil || f.second.GetLag(f.now) != f.now.Sub(missTime) {
+		t.Errorf("%d writes hang, with failure %v and lag %v", len(hung), f.second.GetFailure(f.now), f.second.GetLag(f.now))
+	}
+
+	for _, write := range hung {
+		f.FinishAttempt(write, f.second, nil, f.now)
+	}
+	f.startWrite(time.Second, f.first, f.second)
+	f.checkCounted(0, 1)
+	for _, isComplete := range []bool{false, true} {
+		if !f.second.StartBackfill() || f.second.GetLag(f.now) == 0 {
+			t.Error("the skipped writes need no backfill")
+		}
+		f.second.FinishBackfill(isComplete)
+	}
+	if lag := f.second.GetLag(f.now); lag != 0 {
+		t.Errorf("lag is %v after the backfill, expected 0", lag)
+	}
+	f.startWrite(time.Second, f.first)
+	f.checkCounted(0, 0)
+}
+
+func TestWriteCountsOnlyWithASuccess(t *testing.T) {
+	f := newWriterFixture(t)
+	write := f.startWrite(0)
+	f.FinishAttempt(write, f.first, errTestFull, f.now)
+	f.checkCounted(time.Minute, 0)
+	if err := f.GetFailure(f.now); !errors.Is(err, errTestFull) {
+		t.Errorf("failure is %v, expected one full and one stalled location", err)
+	}
+	// However slow the only working location is, its write counts.
+	f.FinishAttempt(write, f.second, nil, f.now)
+	f.checkCounted(0, 1)
+
+	write = f.startWrite(time.Second)
+	f.FinishAttempt(write, f.first, errTestFull, f.now)
+	f.FinishAttempt(write, f.second, errTestFull, f.now)
+	if _, failed := f.TakeDecided(f.now); len(failed) != 1 || f.GetNextStartTime(false) != f.now.Add(retryInterval) {
+		t.Errorf("%d writes have failed, and the next starts at %v", len(failed), f.GetNextStartTime(false))
+	}
+}
+
+func TestWaitingCallsShareOneWriteAndOvertakeAStuckOne(t *testing.T) {
+	f := newWriterFixture(t)
+	f.startWrite(0)
+	if startTime := f.GetNextStartTime(true); startTime != f.now.Add(FlushInterval) {
+		t.Errorf("the next write starts at %v while one is in progress", startTime)
+	}
+	f.startWrite(FlushInterval, f.first, f.second)
+	f.checkCounted(0, 1)
+	if f.GetNextStartTime(true) != f.now.Add(minWriteInterval) || f.GetNextStartTime(false) != f.now.Add(FlushInterval) {
+		t.Errorf("the next write starts at %v, or %v if no call waits", f.GetNextStartTime(true), f.GetNextStartTime(false))
+	}
+	if err := f.GetFailure(f.now.Add(time.Minute)); err != nil {
+		t.Errorf("failure is %v, although the locations have answered a later write", err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"regexp"
 	"slices"
@@ -91,7 +92,9 @@ func (archive Archive) WriteSnapshot(
 ) (completed []Location, err error) {
 	groupID := snapshot.Group.GetGroupId()
 	store := &mirroredStore{collection: archive.getChunks(groupID), locations: slices.Clone(archive.Locations)}
-	index, parentIndex := &statev1.BackupIndex{Id: fmt.Sprintf("%019d-%s", snapshot.Index, newNonce())}, &statev1.BackupIndex{}
+	// The time in the nonce orders two snapshots of an idle group.
+	nonce := uint64(snapshot.TimeUnixMs)<<20 | rand.Uint64N(1<<20)
+	index, parentIndex := &statev1.BackupIndex{Id: fmt.Sprintf("%019d-%016x", snapshot.Index, nonce)}, &statev1.BackupIndex{}
 	if parent != nil {
 		parentIndex.Groups = []*statev1.GroupBackup{parent.Group}
 	}

@@ -56,11 +56,15 @@ command has brought the duplicates' entries. Keeping the old total meanwhile wou
 | --- | --- | --- |
 | A value of version 1, or a total that version 2 restored | An entry of its own. An import of the same amount by a possible source replaces it. | Giving it to the only hospital undercounts if the operator stated it. Adding every repetition would double all such patients at the next import. So a raise without a repetition now counts twice, and is listed. |
 | Values after a merge, at version 3 | One entry for each named token | Their sum is an upper bound of the hospital's total |
-| A record that version 2 wrote, on a shard that has seen a policy of lower order | Unbounded | Version 2 kept the highest value with the order of the latest one, so no bound is known |
+| A value in a record that version 2 could have written, on a shard that has seen a policy of lower order | Unbounded | Version 2 kept the highest value with the order of the latest one, so no bound is known |
 
-We considered the last rule for every record of version 3 too, because version 3 could convert such a record and leave no trace of its origin. That would deny
-each patient of a higher-order policy who has values of two hospitals, also on ledgers that never ran version 2. The upgrade steps ask for that
-import to be repeated instead. They do the same for a value that a restore of version 3 replayed for a merged person, which has lost its token.
+We first applied the last rule only to records that show version 2 as their writer. Version 3 can convert such a record without a trace, and 4,000 random
+histories then had several patients with allowance whose spend was unbounded. The first 300 seeds had none. So the rule now covers the records of version 3 too.
+On a ledger with policies of several orders, that denies a higher-order patient who has several values or a merge, until the first hospital repeats its import.
+We found no stored fact that tells whether a ledger ever ran version 2.
+
+A value that a restore of version 3 replayed for a merged person has lost its token. It is dropped if the hospital has an entry that is at least as high, because by
+the rules of that version it was the hospital's total for the person.
 
 ## What the tests found
 

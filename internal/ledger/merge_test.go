@@ -76,7 +76,7 @@ func TestMergeLeavesOneAllowance(t *testing.T) {
 func TestMergeChargesSharedReleases(t *testing.T) {
 	t.Parallel()
 	f, startUnixMs := startFixture(t, smallTopology), time.Now().UnixMilli()
-	f.chargeTokens("shared", 1, f.tokens[:2]...)
+	checkEqual(t, "charged_count", f.chargeTokens("shared", 1, f.tokens[:2]...), 2)
 	checkEqual(t, "overspend", f.mergeTokens(f.tokens[0], f.tokens[1]).ExcessPriorSpendUnits, 4*costUnits-capacityUnits)
 	f.chargeTokens("sampled", 0.01, f.tokens[2:4]...)
 	if budget := f.mergeTokens(f.tokens[2], f.tokens[3]); !budget.Merge.OverlapUnbounded || budget.RemainingUnits > 0 {

@@ -161,7 +161,8 @@ func (history *oldHistory) voidDoubledValues() {
 }
 
 func TestMigrationNeverLowersASpendAndRepeatedImportsMakeItExact(t *testing.T) {
-	for seed := range uint64(300) {
+	t.Parallel()
+	for seed := range uint64(340) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			ledger, random := newMemoryLedger(t, clusterversion.Third-1), rand.New(rand.NewPCG(seed, 0))
 			history := &oldHistory{ledger: ledger, random: random}

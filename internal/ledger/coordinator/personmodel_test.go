@@ -236,6 +236,7 @@ func (model *personModel) chargeTokens(numbers []int) {
 
 // The reference is commutative and idempotent between merges, so each seed is one permutation with repeats.
 func TestPersonsMatchTheReferenceModel(t *testing.T) {
+	t.Parallel()
 	for _, version := range []uint32{clusterversion.Third, clusterversion.Current} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkReferenceModel(t, version) })
 	}

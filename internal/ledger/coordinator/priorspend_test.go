@@ -161,6 +161,7 @@ func (history importHistory) runInRandomOrder(ledger *memoryLedger, random *rand
 }
 
 func TestImportsAndMergesGiveTheStatedSpendInAnyOrder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		history := drawImportHistory(random)

@@ -21,9 +21,15 @@ import (
 
 var migrateCommand = &statev1.ShardCommand{Operation: &statev1.ShardCommand_MigratePriorSpend{MigratePriorSpend: &statev1.MigratePriorSpend{}}}
 
+// enterFourthVersion also removes testPolicy, which has no patient here, and whose order of 0 is below all others.
+func (shard *testShard) enterFourthVersion() {
+	versioned.WriteVersion(shard.store, clusterversion.Fourth)
+	shard.policies[testPolicy.Id] = nil
+}
+
 // migrate enters version 4, and converts every slot with a restart after each command.
 func (shard *testShard) migrate() (commandCount int) {
-	versioned.WriteVersion(shard.store, clusterversion.Fourth)
+	shard.enterFourthVersion()
 	for isFinished := false; !isFinished; commandCount++ {
 		isFinished = shard.mustApply(migrateCommand).MigrationProgress.RemainingSlotCount == 0
 		shard.restart()
@@ -107,8 +113,6 @@ func TestHospitalsValueIsAddedToOperatorsFirstVersionValue(t *testing.T) {
 
 func TestUpgradeCorrectsTotalsOfSecondVersion(t *testing.T) {
 	raised := newUpgradedShard(t, 30, []string{"north"}, testValue{"north", 35, 8, false})
-	// No import has named a lower order.
-	raised.policies[testPolicy.Id] = nil
 	raised.migrate()
 	raised.expectSpend(65, true)
 	raised.mustApply(makeCorrection("version-1:INDEX", 0, 1))
@@ -117,11 +121,24 @@ func TestUpgradeCorrectsTotalsOfSecondVersion(t *testing.T) {
 	repeated := testValue{"north", 1, 8, false}
 	for _, resolve := range []*statev1.ShardCommand{testValue{"north", 25, 8, false}.makeCommand(), makeCorrection("hospital:north:INDEX", 25, 1)} {
 		unbounded := newUpgradedShard(t, 0, []string{"north"}, repeated, testValue{"north", 20, 4, false}, repeated)
+		// The repetition converts the record at version 3.
+		unbounded.mustApply(repeated.makeCommand())
 		unbounded.migrate()
 		unbounded.expectSpend(math.MaxUint64, true, repeated)
 		unbounded.mustApply(resolve)
 		unbounded.expectSpend(25, false, repeated)
 	}
+}
+
+// Such a record cannot be told from one that version 2 wrote.
+func TestRepeatedImportFreesAThirdVersionRecordBesideALowerOrder(t *testing.T) {
+	shard, north, south := newUpgradedShard(t, 0, nil), testValue{"north", 10, 8, false}, testValue{"south", 20, 8, false}
+	for _, command := range []*statev1.ShardCommand{north.makeCommand(), south.makeCommand(), makeEnroll("north", policiesByOrder[4], []int{1}, nil)} {
+		shard.mustApply(command)
+	}
+	shard.migrate()
+	shard.expectSpend(math.MaxUint64, true)
+	shard.expectSpend(30, false, north)
 }
 
 // newSecondVersionRestore has no patient, and lostUnits as the total that a restore of version 2 kept for patient 0.
@@ -197,7 +214,7 @@ func TestMigrationKeepsEachKindOfTotalInBoundedCommands(t *testing.T) {
 	}
 	expectedUnits := slices.Clone(shard.readBalances(0, patientCount))
 
-	versioned.WriteVersion(shard.store, clusterversion.Fourth)
+	shard.enterFourthVersion()
 	shard.mustApply(migrateCommand)
 	if reason := shard.apply(imports[0]).Error.GetReason(); reason != apierror.Unavailable || shard.listReviews().UnmigratedCount == 0 {
 		t.Errorf("an import during the migration has reason %v with %v, expected UNAVAILABLE and unmigrated patients", reason, shard.listReviews())

@@ -42,13 +42,13 @@ func (shard *Shard) convertColumnValue(index patient.Index, earlier earlierState
 
 // convertRecord returns the record of an itemized patient.
 func (shard *Shard) convertRecord(index patient.Index, earlier earlierState) *statev1.PriorSpendRecord {
-	// Version 3 adds at most one declarer for a patient, so several show that version 2 wrote the record too.
-	isSecondVersion := shard.readPriorSpend(index).PriorSpend == nil || len(earlier.declarers) > 1
+	isSecondVersion := shard.readPriorSpend(index).PriorSpend == nil
 	record := shard.readConvertedPriorSpend(index)
-	if isSecondVersion && shard.hasPolicyBelowOrder(record.PriorSpend.Order) {
-		// Version 2 kept a hospital's highest value, but the order of its latest one.
+	if order := record.PriorSpend.Order; shard.hasPolicyBelowOrder(order) {
+		// Version 2 kept a hospital's highest value, but the order of its latest one. Version 3 left no trace of converting
+		// such a value, so the order of every value that could be one is unknown.
 		for _, value := range record.PriorSpend.Values {
-			if slices.Contains(earlier.declarers, value.Hospital) && value.DuplicateCount == 0 {
+			if slices.Contains(earlier.declarers, value.Hospital) && value.Order == order && value.DuplicateCount == 0 && !value.Shared {
 				value.Order = 0
 			}
 		}

@@ -1,6 +1,6 @@
 # Deciding before joining, without reading one patient
 
-The test of uniformity and the bisection below have since been [removed](python-traced-batches.md).
+The test of uniformity and the bisection below have since been [removed](python-traced-batches.md), and so has [all of the timing](python-explicit-contract.md).
 
 ## Problem
 

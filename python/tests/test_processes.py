@@ -6,6 +6,7 @@ import os
 import re
 import select
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -57,7 +58,7 @@ def check_results(actual, expected):
 
 
 def list_worker_ids(study):
-    return list(study.engine._pool._process_ids.values())
+    return list(study.engine._pool.workers.values())
 
 
 @pytest.mark.parametrize("task", [None, "multiclass"])
@@ -237,6 +238,17 @@ def test_workers_have_one_intra_op_thread_and_exit_when_the_parent_is_killed():
         # The pipe closes once no process has it open.
         assert select.select([parent.stdout], [], [], 60)[0]
         assert (line, parent.stdout.read()) == (b"[9.] 2\n", b"")
+
+
+def test_processes_do_not_keep_the_callers_pipes_and_sockets_open():
+    """subprocess.run in another thread has such a pipe for a moment, and then waits for its end."""
+    (read_end, write_end), (near_end, far_end) = os.pipe(), socket.socketpair()
+    study = create_study(lambda: None, [])
+    os.close(write_end)
+    far_end.close()
+    with near_end, open(read_end) as pipe:
+        assert len(select.select([pipe, near_end], [], [], 0)[0]) == 2
+    assert study.run_round().any()
 
 
 def test_closed_engine_leaves_no_descriptor():

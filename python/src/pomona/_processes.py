@@ -26,7 +26,7 @@ import torch
 from numpy.typing import NDArray
 
 from pomona._study import _logger
-from pomona._unsharing import unshare_file_offsets
+from pomona._unsharing import unshare_descriptors
 
 # Held while the package uses PyTorch in the calling process, and while it forks that process. A child would otherwise
 # inherit the locks of a trainer in another thread.
@@ -97,7 +97,8 @@ class WorkerPool:
         """Raise ValueError if `prepare` raises an exception."""
         if sys.platform != "linux":
             raise ValueError(f"the platform is {sys.platform}, and training needs Linux: use WSL or a container")
-        self._process_ids: dict[Channel, int] = {}
+        # Each worker's process ID.
+        self.workers: dict[Channel, int] = {}
         self._template_id = 0
         try:
             self._start_template(prepare, total_length)
@@ -110,15 +111,12 @@ class WorkerPool:
             self.close()
             raise
 
-    @property
-    def workers(self) -> list[Channel]:
-        return list(self._process_ids)
-
     def _start_template(self, prepare: Preparation, total_length: int) -> None:
         for timeout_seconds in _START_TIMEOUTS_SECONDS:
             with fork_lock:
                 self._control, template_end = Pipe()
-                self._template_id = _fork_process(partial(_serve_template, template_end, prepare, total_length))
+                run_template = partial(_serve_template, template_end, prepare, total_length)
+                self._template_id = _fork_process(template_end.fileno(), run_template)
                 template_end.close()
             if self._control.poll(timeout_seconds):
                 self._receive_reply()
@@ -136,20 +134,20 @@ class WorkerPool:
         self._control.send(None)
         process_id = self._receive_reply()
         channel = Channel(recv_handle(self._control), recv_handle(self._control))
-        self._process_ids[channel] = process_id
+        self.workers[channel] = process_id
         return channel
 
     def stop_worker(self, channel: Channel) -> int:
         """Return the worker's exit code, or its signal's number negated. Its total stays readable."""
-        self._control.send(self._process_ids.pop(channel))
+        self._control.send(self.workers.pop(channel))
         channel.close()
         exit_code: int = self._receive_reply()
         return exit_code
 
     def close(self) -> None:
         """The workers end with the template."""
-        while self._process_ids:
-            self._process_ids.popitem()[0].close()
+        while self.workers:
+            self.workers.popitem()[0].close()
         if self._template_id:
             self._control.close()
             _stop_process(self._template_id)
@@ -164,7 +162,7 @@ def _stop_process(process_id: int) -> int:
     return 0
 
 
-def _fork_process(run_child: Callable[[], None]) -> int:
+def _fork_process(socket_descriptor: int, run_child: Callable[[], None]) -> int:
     """Return the child's ID. The child holds patients' records, so it ends with its parent."""
     parent_id, exit_code = os.getpid(), 1
     for stream in sys.stdout, sys.stderr:
@@ -177,7 +175,7 @@ def _fork_process(run_child: Callable[[], None]) -> int:
         ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
         if os.getppid() == parent_id:
             torch.set_num_threads(1)
-            unshare_file_offsets()
+            unshare_descriptors(socket_descriptor)
             run_child()
         exit_code = 0
     except (EOFError, ConnectionError):
@@ -220,11 +218,7 @@ def _fork_worker(control: Connection, serve_worker: Callable[[Channel], None], t
     # Some builds of Python lack os.memfd_create.
     with parent_end, worker_end, open(ctypes.CDLL(None).memfd_create(b"pomona-total", 0), "wb") as memory:
         memory.truncate(_HEADER_BYTES + 8 * total_length)
-
-        def run_worker() -> None:
-            control.close()
-            serve_worker(Channel(worker_end.detach(), memory.fileno()))
-
-        control.send(_fork_process(run_worker))
+        descriptor = worker_end.fileno()
+        control.send(_fork_process(descriptor, lambda: serve_worker(Channel(descriptor, memory.fileno()))))
         for file in parent_end, memory:
             send_handle(control, file.fileno(), os.getppid())

@@ -49,7 +49,7 @@ class Report(NamedTuple):
 class RoundScheduler:
     def __init__(self, pool: WorkerPool, core_count: int, total_length: int, assignments: Sequence[Assignment]) -> None:
         self._pool, self._core_count, self._total_length = pool, core_count, total_length
-        self._queue, self._idle = deque(assignments), pool.workers
+        self._queue, self._idle = deque(assignments), list(pool.workers)
         # Each busy worker's assignment, and the time at which it becomes slow.
         self._running: dict[Channel, tuple[Assignment, float]] = {}
         # The unreported results, by the worker whose total has their gradients. It may have exited.
@@ -78,9 +78,8 @@ class RoundScheduler:
     def stop_tasks(self) -> None:
         """Stop every worker that is busy or has an unreported total, and those beyond the number of cores."""
         reusable = [worker for worker in self._idle if worker not in self._finished][: self._core_count]
-        for worker in self._pool.workers:
-            if worker not in reusable:
-                self._pool.stop_worker(worker)
+        for worker in self._pool.workers.keys() - reusable:
+            self._pool.stop_worker(worker)
 
     def _start_task(self, assignment: Assignment, slow_call_seconds: float) -> None:
         while self._idle and self._idle[-1].connection.poll():  # An idle worker sends nothing but its exit.

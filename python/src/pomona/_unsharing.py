@@ -1,4 +1,4 @@
-"""Gives a forked process its own copy of what fork leaves shared on Linux: file offsets, and shared memory."""
+"""Gives a forked process its own copy of what fork leaves shared on Linux: descriptors, and shared memory."""
 
 import ctypes
 import mmap
@@ -17,8 +17,11 @@ from pomona._state import has_plain_storage
 _MAP_FIXED = 0x10
 
 
-def unshare_file_offsets() -> None:
-    """Reopen each readable regular file. Logs keep their common offset, so that no process overwrites another's."""
+def unshare_descriptors(kept_descriptor: int) -> None:
+    """Reopen each readable regular file. Logs keep their common offset, so that no process overwrites another's.
+
+    Pipes and sockets become unusable, because their peers, such as another thread's subprocess, may wait for EOF.
+    """
     import fcntl  # Windows lacks this module.
 
     output_stats = []
@@ -30,15 +33,17 @@ def unshare_file_offsets() -> None:
         with suppress(OSError):
             status, flags = os.fstat(descriptor), fcntl.fcntl(descriptor, fcntl.F_GETFL)
             access_mode = flags & os.O_ACCMODE
-            is_log = access_mode == os.O_WRONLY or any(os.path.samestat(status, item) for item in output_stats)
-            if stat.S_ISREG(status.st_mode) and not is_log:
+            if descriptor == kept_descriptor or any(os.path.samestat(status, item) for item in output_stats):
+                continue
+            if stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
+                with open(os.devnull, "rb") as replacement:  # Closing would let a new file take the descriptor.
+                    os.dup2(replacement.fileno(), descriptor)
+            elif stat.S_ISREG(status.st_mode) and access_mode != os.O_WRONLY:
                 offset = os.lseek(descriptor, 0, os.SEEK_CUR)
                 reopened = os.open(f"/proc/self/fd/{descriptor}", access_mode | flags & os.O_APPEND)
-                try:
-                    os.lseek(reopened, offset, os.SEEK_SET)
-                    os.dup2(reopened, descriptor, os.get_inheritable(descriptor))
-                finally:
-                    os.close(reopened)
+                os.lseek(reopened, offset, os.SEEK_SET)
+                os.dup2(reopened, descriptor, os.get_inheritable(descriptor))
+                os.close(reopened)
 
 
 def unshare_memory(objects: Iterable[Any]) -> None:

@@ -51,9 +51,9 @@ func (app *application) newAgentCheckCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "check",
 		Short: "Test the manifest, certificate, connections and approvals, and say what to fix",
-		Long:  "Test the manifest, certificate, connections and approvals, and that a program trains each running study. " +
+		Long: "Test the manifest, certificate, connections and approvals, and that a program trains each running study. " +
 			"The exit code is 1 if a check fails, and 0 with warnings.",
-		Args:  requireArguments(),
+		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			findings := daemon.CheckSetup(command.Context(), app.configPath)
 			err := app.printResult(map[string]any{"findings": findings}, func(writer io.Writer) {

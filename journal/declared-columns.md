@@ -30,7 +30,10 @@ such as `column-1` selects only a column without a name.
 ## What went with the guesses
 
 Version 3 refused two tokens for one `MRN`, and several values in a column such as `RuleId`. Both guessed a meaning from a name, and
-missed `Fallnummer`. Such a file is still refused at first, and the error says that a person must have one token. With the flag it is now imported.
+missed `Fallnummer`. We first deleted both, and relied on the refusal of undeclared columns. A model tester then pasted the printed flag
+for a linkage tool's `RuleId,Token,RecordId`, and 20 persons got 100 allowances, with no way to have that checked. So `--person-column`
+declares the column that identifies the person, and the error offers it. It uses the index that finds a token's differing prior spends.
+Detecting such a column by its values does not work: `site` also has many tokens for each value.
 
 ## Size
 

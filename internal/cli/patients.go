@@ -37,9 +37,9 @@ func (app *application) newPatientsCommand() *cobra.Command {
 }
 
 type importOptions struct {
-	policy, hospital, column, spendID     string
-	ignoredColumns, literalIgnoredColumns []string
-	isDryRun                              bool
+	policy, hospital, column, personColumn, spendID string
+	ignoredColumns, literalIgnoredColumns           []string
+	isDryRun                                        bool
 }
 
 type importResult struct {
@@ -65,8 +65,8 @@ func (app *application) newPatientsImportCommand() *cobra.Command {
 		Long: `Enroll the patients of a CSV or TSV file that has a "token" column. FILE may be - for standard input.
 
 An optional "prior_spend" column gives what each patient has already spent, as a Rényi value at the
-policy's order. Every other column that holds data must be named in --ignore-columns. The whole file is
-checked before anyone is enrolled, and the command is safe to repeat.
+policy's order. Every other column that holds data must be named in --person-column or --ignore-columns.
+The whole file is checked before anyone is enrolled, and the command is safe to repeat.
 
 Each prior spend has an ID: --spend-id, or else your hospital and the token. The highest value of an ID
 stands, and a person's prior spend is the sum over IDs. So repeat a file with the same --spend-id, or none,
@@ -76,7 +76,7 @@ A patient keeps the policy of the first enrollment. A row that states another po
 the ledger has, or prior spend for an overspent patient, is a conflict: it is imported, and the command
 lists its line and exits with code 1.`,
 		Example: `  pomona patients import patients.csv --policy standard
-  pomona patients import export.tsv --policy standard --column "Patient Token" --ignore-columns age,site
+  pomona patients import export.tsv --policy standard --column "Patient Token" --person-column MRN --ignore-columns age,site
   pomona patients import trial.csv --policy standard --hospital hospital-2 --spend-id heart-trial-2024`,
 		Args: requireArguments("FILE"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
@@ -89,6 +89,8 @@ lists its line and exits with code 1.`,
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the file, and enroll nobody")
 	flags.StringVar(&options.spendID, "spend-id", "",
 		"`ID` of the file's prior spend, such as a joint study; hospitals that use the same ID have it counted once")
+	flags.StringVar(&options.personColumn, "person-column", "",
+		"`NAME` of a column that identifies the person, such as a record number; a person with two tokens is then refused")
 	flags.StringSliceVar(&options.ignoredColumns, "ignore-columns", nil, "`NAMES` of the columns that hold data but state no privacy spend")
 	flags.StringArrayVar(&options.literalIgnoredColumns, "ignore-column", nil, "one `NAME` for --ignore-columns, which may contain a comma; repeatable")
 	addColumnFlag(command, &options.column)
@@ -109,7 +111,7 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	}
 	progress := &progressPrinter{writer: app.stderr, lastTime: time.Now()}
 	fileOptions := tokenfile.Options{
-		Encoding: session.manifest.TokenEncoding, TokenColumn: options.column,
+		Encoding: session.manifest.TokenEncoding, TokenColumn: options.column, PersonColumn: options.personColumn,
 		CapacityUnits: &policy.CapacityUnits, IgnoredColumns: slices.Concat(options.ignoredColumns, options.literalIgnoredColumns),
 	}
 	input, err := openTokenInput(ctx, path, fileOptions, func(rowCount int) { progress.printIfDue("Checked %d rows.", rowCount) })

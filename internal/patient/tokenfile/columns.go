@@ -16,8 +16,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 )
 
-// In an enrollment, every column that holds data is the token, the prior spend, or one that the user has named as
-// ignored. No other name is interpreted: any column may be a prior spend, and dropping one grants spent allowance again.
+// In an enrollment, every column that holds data is the token, the prior spend, or one that the user has declared as the
+// person's or as ignored. No other name is interpreted: any column may be a prior spend, and dropping one grants spent
+// allowance again.
 
 // Names of the columns that are read.
 const (
@@ -34,23 +35,29 @@ var (
 
 // newHeader assigns each of fields its role. The result's firstLine is line.
 func newHeader(fields []string, delimiter byte, line int, options Options) (*header, error) {
-	found := &header{delimiter: delimiter, firstLine: line, fieldCount: len(fields), names: fields, tokenIndex: -1, priorSpendIndex: -1}
+	found := &header{
+		delimiter: delimiter, firstLine: line, fieldCount: len(fields), names: fields, tokenIndex: -1, priorSpendIndex: -1, personIndex: -1,
+	}
 	for blankNamePattern.MatchString(found.names[len(found.names)-1]) {
 		found.names = found.names[:len(found.names)-1]
 	}
 	tokenName, ignoredNames := normalizeName(options.TokenColumn), normalizeNames(options.IgnoredColumns)
 	for index, name := range normalizeNames(found.names) {
+		label := normalizeName(found.formatLabel(index))
 		isSpelledAs := func(ignored string) bool {
-			return strings.EqualFold(strings.TrimSpace(ignored), strings.TrimSpace(fields[index]))
+			// A trailing comma in --ignore-columns must not select every unnamed column.
+			return strings.TrimSpace(ignored) != "" && strings.EqualFold(strings.TrimSpace(ignored), strings.TrimSpace(fields[index]))
 		}
 		switch {
 		case name == tokenName && found.tokenIndex >= 0:
 			return nil, fmt.Errorf("line %d: columns %d and %d are both the token column", line, found.tokenIndex+1, index+1)
 		case name == tokenName:
 			found.tokenIndex = index
+		case label == normalizeName(options.PersonColumn) && name != normalizeName(PriorSpendColumn) && found.personIndex < 0:
+			found.personIndex = index
 		case options.CapacityUnits == nil || slices.ContainsFunc(options.IgnoredColumns, isSpelledAs):
 		case name != normalizeName(PriorSpendColumn):
-			if !slices.Contains(ignoredNames, normalizeName(found.formatLabel(index))) {
+			if !slices.Contains(ignoredNames, label) {
 				found.undeclaredIndexes = append(found.undeclaredIndexes, index)
 			}
 		case slices.Contains(ignoredNames, name):
@@ -61,6 +68,10 @@ func newHeader(fields []string, delimiter byte, line int, options Options) (*hea
 		default:
 			found.priorSpendIndex = index
 		}
+	}
+	if options.PersonColumn != "" && found.personIndex < 0 {
+		return nil, fmt.Errorf("line %d: --person-column is %.24q, expected a column other than the token and %s",
+			line, options.PersonColumn, PriorSpendColumn)
 	}
 	return found, nil
 }
@@ -83,7 +94,8 @@ func (header *header) newUndeclaredError(indexes []int) error {
 	}
 	return fmt.Errorf("line %d: the file has data in columns other than the token and %s: %s\n"+
 		"If one states privacy spend, name it %s, with Rényi values ('pomona privacy cost') and not epsilons.\n"+
-		"If none does, and the file has one token for each person, add: --ignore-columns '%s'",
+		"If one identifies the person, such as a record number, pass its name to --person-column, which refuses a person with two tokens.\n"+
+		"If none states spend, and the file has one token for each person, add: --ignore-columns '%s'",
 		header.firstLine, PriorSpendColumn, strings.Join(labels, ", "), PriorSpendColumn, strings.Join(labels, ","))
 }
 

@@ -75,6 +75,7 @@ func TestLastColumnMayBeNamedByAnySymbol(t *testing.T) {
 func TestIgnoredNameSelectsOnlyItsOwnColumn(t *testing.T) {
 	for _, testCase := range []struct{ text, ignoredName, expectedFlag string }{
 		{"#,,token\n1,0.5,$A\n", "#", "column-2"},
+		{",token\n0.5,$A\n", "", "column-1"},
 		{"spend,token\n0.5,$A\n", "column-1", "spend"},
 		{"token,GRÖSSE,spend\n$A,54,0.5\n", "Größe", "spend"},
 		{"token,age,spend\n$A,54,0.5\n", "AGE", "spend"},
@@ -140,6 +141,26 @@ func TestParseTokenRecognizesThePlaceholderInEitherEncoding(t *testing.T) {
 			if _, err := ParseToken(text, encoding); err == nil || !strings.Contains(err.Error(), "all zeros") {
 				t.Errorf("%s as %s: error %v, expected the placeholder to be named", text, encoding, err)
 			}
+		}
+	}
+}
+
+func TestPersonColumnRefusesSeveralTokensForOnePerson(t *testing.T) {
+	for _, testCase := range []struct{ text, personColumn, expectedError string }{
+		{"RuleId,Token,RecordId\nT1,$A,7\nT2,$B,7\n", "record_id", "line 3: person repeats line 2 with a different token"},
+		{"token;Fallnummer\n$A;007\n$B;=\"007\"\n", "Fallnummer", "line 3: person repeats line 2"},
+		{",token\n7,$A\n7,$B\n", "column-1", "line 3: person repeats line 2"},
+		{"token,mrn\n$A,7\n$B,8\n$A,7\n$U,9\n$A,\n$B\n", "MRN", ""},
+		{"token,site\n$A,7\n", "mrn", `--person-column is "mrn", expected a column`},
+		{"token,prior_spend\n$A,1\n", "prior_spend", "--person-column is"},
+		{"token,mrn,MRN\n$A,7,1\n", "mrn", "--ignore-columns 'MRN'"},
+	} {
+		// The check also applies to a column that the printed flag has ignored.
+		options := getOptionsIgnoring("RuleId", "RecordId")
+		options.PersonColumn = testCase.personColumn
+		if _, err := readRows(expandTokens(testCase.text), options); (err == nil) != (testCase.expectedError == "") ||
+			err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
+			t.Errorf("%+v: error is %v", testCase, err)
 		}
 	}
 }

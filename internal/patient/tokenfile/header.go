@@ -28,6 +28,8 @@ type header struct {
 	tokenIndex int
 	// priorSpendIndex is -1 without that column, and outside an enrollment.
 	priorSpendIndex int
+	// personIndex is -1 without Options.PersonColumn.
+	personIndex int
 	// undeclaredIndexes are the columns that an enrollment neither reads nor ignores. They must be empty.
 	undeclaredIndexes []int
 	// hasRowWithoutSurplus and secondTokenLine are the state of checkJoinedRows.

@@ -9,6 +9,8 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +45,8 @@ type Options struct {
 	// CapacityUnits is the largest valid prior spend. It is set for an enrollment; if it is nil, only the token
 	// column is read.
 	CapacityUnits *uint64
+	// PersonColumn, unless it is empty, names a column of an enrollment that identifies the person, such as a record number.
+	PersonColumn string
 	// IgnoredColumns names the other columns that may hold data in an enrollment. A name that the file lacks has no effect.
 	IgnoredColumns []string
 }
@@ -55,22 +59,31 @@ type Row struct {
 	// HasPriorSpend is the same in all rows of a file.
 	HasPriorSpend   bool
 	PriorSpendUnits uint64
+	// person is the cell of Options.PersonColumn.
+	person string
 }
 
-// Validate is like Scan, but also refuses an enrollment that repeats a token with a different prior spend. That takes
-// memory for each row, and is known only after the last one.
+// Validate is like Scan, but also refuses an enrollment that repeats a token with a different prior spend, or a person
+// with a different token. That takes memory for each row, and is known only after the last one.
 func Validate(input io.Reader, options Options, visit func(Row) error) error {
-	var spends spendIndex
+	var spendsByToken, tokensByPerson repeatIndex
 	err := Scan(input, options, func(row Row) error {
 		if row.HasPriorSpend {
-			spends.addRow(row)
+			spendsByToken.addEntry(row.Token.GetDigest(), row.Line, row.PriorSpendUnits)
+		}
+		if row.person != "" {
+			personHash, tokenDigest := sha256.Sum256([]byte(row.person)), row.Token.GetDigest()
+			tokensByPerson.addEntry(patient.Digest(personHash[:]), row.Line, binary.LittleEndian.Uint64(tokenDigest[:]))
 		}
 		return visit(row)
 	})
 	if err != nil {
 		return err
 	}
-	return spends.checkRepeats()
+	if err := tokensByPerson.checkRepeats("person", "token"); err != nil {
+		return fmt.Errorf("%w\nEach token gets an allowance of its own, so keep only the tokens of the consortium's agreed linkage rule", err)
+	}
+	return spendsByToken.checkRepeats("token", PriorSpendColumn)
 }
 
 // Scan calls visit for each row in order, and stops at visit's first error. After an invalid row or data in an undeclared
@@ -142,6 +155,9 @@ func (header *header) parseRow(raw rawRow, options Options) (row Row, err error)
 	}
 	if err := cmp.Or(header.checkJoinedRows(raw, options.Encoding), header.checkTokenPosition(raw, options.Encoding)); err != nil {
 		return Row{}, err
+	}
+	if header.personIndex >= 0 {
+		row.person = unwrapCell(getField(raw.fields, header.personIndex))
 	}
 	if row.HasPriorSpend = header.priorSpendIndex >= 0; row.HasPriorSpend {
 		if err := header.checkPriorSpendPosition(raw, *options.CapacityUnits); err != nil {

@@ -14,6 +14,8 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -144,6 +146,13 @@ func (receipt *Receipt) setChecksums() {
 	}
 }
 
+// These patterns exclude what file systems and desktops add, and the temporary files of interrupted writes. A further
+// extension, as in ".json.gz", matches, so that such a receipt is refused and not skipped.
+var (
+	partyNamePattern = regexp.MustCompile(`^\w[\w.-]*$`)
+	fileNamePattern  = regexp.MustCompile(`^[^.].*\.json[\w.]*$`)
+)
+
 // ReadDirectory passes each receipt to visit, and returns the parties that have a subdirectory, even an empty one.
 func ReadDirectory(directory, deploymentID string, visit func(party string, receipt Receipt) error) ([]string, error) {
 	return readFiles(directory, deploymentID, "", visit)
@@ -156,12 +165,12 @@ func ReadPublications(directory, deploymentID string, visit func(party string, r
 }
 
 func readFiles(directory, deploymentID, suffix string, visit func(party string, receipt Receipt) error) ([]string, error) {
-	parties, err := listVisibleNames(directory)
+	parties, err := listParties(directory)
 	if err != nil {
 		return nil, err
 	}
 	for _, party := range parties {
-		names, err := listVisibleNames(filepath.Join(directory, party))
+		names, err := config.ListNames(filepath.Join(directory, party), fileNamePattern)
 		if err != nil {
 			return nil, fmt.Errorf("expected one subdirectory for each hospital: %w", err)
 		}
@@ -200,15 +209,16 @@ func readFile(path, deploymentID string, visit func(Receipt) error) error {
 	return nil
 }
 
-// listVisibleNames omits the temporary files of interrupted writes, whose names start with a period.
-func listVisibleNames(directory string) (names []string, err error) {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), ".") {
-			names = append(names, entry.Name())
-		}
+// listParties returns the subdirectories of directory. It refuses a receipt beside them, whose party is unknown.
+func listParties(directory string) ([]string, error) {
+	names, err := config.ListNames(directory, partyNamePattern)
+	if position := slices.IndexFunc(names, fileNamePattern.MatchString); position >= 0 {
+		return nil, fmt.Errorf("expected one subdirectory for each hospital: %s is not in one", filepath.Join(directory, names[position]))
 	}
-	return names, err
+	return slices.DeleteFunc(names, func(name string) bool {
+		info, err := os.Stat(filepath.Join(directory, name))
+		return err == nil && !info.IsDir()
+	}), err
 }
 
 func parseReceipt(encoded []byte) (receipt Receipt, err error) {

@@ -97,3 +97,17 @@ func FuzzParseReceipt(f *testing.F) {
 		}
 	})
 }
+
+func TestReadDirectoryIgnoresForeignEntries(t *testing.T) {
+	directory, path := writeDeclaration(t)
+	testutil.AddForeignEntries(t, filepath.Dir(path))
+	testutil.AddForeignEntries(t, directory)
+	receiptCount := 0
+	parties, err := ReadDirectory(directory, "deployment", func(string, Receipt) error {
+		receiptCount++
+		return nil
+	})
+	if err != nil || receiptCount != 1 || !slices.Equal(parties, []string{"north"}) {
+		t.Errorf("read %d receipts of parties %q, %v; expected one of north", receiptCount, parties, err)
+	}
+}

@@ -100,6 +100,9 @@ type EnrollmentResult struct {
 	// UnboundedPositions are those of ConflictPositions that have a prior spend, and whose own policy has a higher
 	// order. They have no allowance until the hospital states at least that value under that policy.
 	UnboundedPositions []int
+	// ReplacedPositions are those of ConflictPositions whose prior spend does not count, because the operator has
+	// corrected that value to a lower one.
+	ReplacedPositions []int
 }
 
 // EnrollTokens enrolls any number of patients, in parallel batches. After an error some batches may
@@ -137,13 +140,10 @@ func (ledger *Ledger) EnrollTokens(ctx context.Context, enrollment Enrollment) (
 			return err
 		}
 		result.EnrolledCount += int(response.GetEnrolledCount())
-		for _, position := range response.GetConflictPositions() {
-			result.ConflictPositions = append(result.ConflictPositions, start+int(position))
-		}
 		result.RaisedPriorSpendCount += int(response.GetRaisedPriorSpendCount())
-		for _, position := range response.GetUnboundedPositions() {
-			result.UnboundedPositions = append(result.UnboundedPositions, start+int(position))
-		}
+		result.ConflictPositions = appendPositions(result.ConflictPositions, start, response.GetConflictPositions())
+		result.UnboundedPositions = appendPositions(result.UnboundedPositions, start, response.GetUnboundedPositions())
+		result.ReplacedPositions = appendPositions(result.ReplacedPositions, start, response.GetReplacedPositions())
 		if doneCount += end - start; enrollment.ReportProgress != nil {
 			enrollment.ReportProgress(doneCount)
 		}
@@ -154,7 +154,16 @@ func (ledger *Ledger) EnrollTokens(ctx context.Context, enrollment Enrollment) (
 	}
 	slices.Sort(result.ConflictPositions)
 	slices.Sort(result.UnboundedPositions)
+	slices.Sort(result.ReplacedPositions)
 	return result, nil
+}
+
+// appendPositions appends the positions of offsets, which are relative to the batch that begins at start.
+func appendPositions(positions []int, start int, offsets []uint32) []int {
+	for _, offset := range offsets {
+		positions = append(positions, start+int(offset))
+	}
+	return positions
 }
 
 func checkTokens(tokens []Token) error {

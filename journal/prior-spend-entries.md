@@ -54,7 +54,7 @@ command has brought the duplicates' entries. Keeping the old total meanwhile wou
 
 | Old state | Conversion | Why |
 | --- | --- | --- |
-| A value of version 1, or a total that version 2 restored | An entry of its own. An import of the same amount by a possible source replaces it. | Giving it to the only hospital undercounts if the operator stated it. Adding every repetition would double all such patients at the next import. So a raise without a repetition now counts twice, and is listed. |
+| A value of version 1, or a total that version 2 restored | An entry of its own. An import of the same amount by a possible source, without a spend ID, replaces it. | Giving it to the only hospital undercounts if the operator stated it. Adding every repetition would double all such patients at the next import. So a raise without a repetition now counts twice, and is listed. |
 | Values after a merge, at version 3 | One entry for each named token | Their sum is an upper bound of the hospital's total |
 | A value in a record that version 2 could have written, on a shard that has seen a policy of lower order | Unbounded | Version 2 kept the highest value with the order of the latest one, so no bound is known |
 

@@ -50,11 +50,13 @@ type importResult struct {
 	RepeatedCount int  `json:"repeated_count"`
 	HasPriorSpend bool `json:"has_prior_spend"`
 	ConflictCount int  `json:"conflict_count"`
-	// RaisedPriorSpendCount is part of ExistingCount, and UnboundedCount of ConflictCount.
+	// RaisedPriorSpendCount is part of ExistingCount, and UnboundedCount and ReplacedCount of ConflictCount.
 	RaisedPriorSpendCount int `json:"raised_prior_spend_count"`
 	UnboundedCount        int `json:"unbounded_count"`
-	// ConflictLines has the first maxListedConflictCount.
+	ReplacedCount         int `json:"replaced_count"`
+	// ConflictLines and ReplacedLines have the first maxListedConflictCount.
 	ConflictLines []int `json:"conflict_lines"`
+	ReplacedLines []int `json:"replaced_lines,omitempty"`
 }
 
 func (app *application) newPatientsImportCommand() *cobra.Command {
@@ -149,16 +151,16 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 	}); err != nil || result.ConflictCount == 0 {
 		return err
 	}
-	lines := convertAll(result.ConflictLines[:min(result.ConflictCount, maxPrintedLineCount)], strconv.Itoa)
-	if result.ConflictCount > len(lines) {
-		lines = append(lines, "...")
-	}
-	err = fmt.Errorf("%s: conflict in %s (line %s): the ledger had another policy or prior spend for the patient, or the patient is overspent; "+
+	err = fmt.Errorf("%s: conflict in %s: the ledger had another policy or prior spend for the patient, or the patient is overspent; "+
 		"the whole file is imported, and the patient keeps the policy",
-		input.name, formatCount(result.ConflictCount, "row"), strings.Join(lines, ", "))
+		input.name, formatRows(result.ConflictCount, result.ConflictLines))
 	if result.HasPriorSpend {
 		err = fmt.Errorf("%w\nThe highest value of each ID stands, and different IDs are added. If a value was wrong or now counts twice, "+
 			"the operator sees it with 'pomona patients prior-spend show TOKEN' and corrects it with 'pomona patients prior-spend correct'", err)
+	}
+	if result.ReplacedCount > 0 {
+		err = fmt.Errorf("%w\nThe prior spend of %s does not count, because the operator has corrected that value to a lower one. "+
+			"If the file is right, the operator must correct the entry again", err, formatRows(result.ReplacedCount, result.ReplacedLines))
 	}
 	if result.UnboundedCount > 0 {
 		return fmt.Errorf("%w\nIn %s the prior spend is at a lower Rényi order than the patient's policy has: "+
@@ -166,6 +168,23 @@ func (app *application) importPatients(ctx context.Context, session *session, pa
 			err, formatCount(result.UnboundedCount, "such row"))
 	}
 	return err
+}
+
+// formatRows returns rowCount and the first of lines, as in "2 rows (line 4, 9)".
+func formatRows(rowCount int, lines []int) string {
+	texts := convertAll(lines[:min(rowCount, maxPrintedLineCount)], strconv.Itoa)
+	if rowCount > len(texts) {
+		texts = append(texts, "...")
+	}
+	return fmt.Sprintf("%s (line %s)", formatCount(rowCount, "row"), strings.Join(texts, ", "))
+}
+
+// appendLines appends the lines of the rows at positions, until lines has maxListedConflictCount.
+func appendLines(lines []int, rows []tokenfile.Row, positions []int) []int {
+	for _, position := range positions[:min(len(positions), maxListedConflictCount-len(lines))] {
+		lines = append(lines, rows[position].Line)
+	}
+	return lines
 }
 
 func (session *session) enrollRows(
@@ -196,11 +215,10 @@ func (session *session) enrollRows(
 		result.EnrolledCount += enrolled.EnrolledCount
 		result.RaisedPriorSpendCount += enrolled.RaisedPriorSpendCount
 		result.UnboundedCount += len(enrolled.UnboundedPositions)
-		for _, position := range enrolled.ConflictPositions {
-			if result.ConflictCount++; result.ConflictCount <= maxListedConflictCount {
-				result.ConflictLines = append(result.ConflictLines, rows[position].Line)
-			}
-		}
+		result.ConflictCount += len(enrolled.ConflictPositions)
+		result.ConflictLines = appendLines(result.ConflictLines, rows, enrolled.ConflictPositions)
+		result.ReplacedCount += len(enrolled.ReplacedPositions)
+		result.ReplacedLines = appendLines(result.ReplacedLines, rows, enrolled.ReplacedPositions)
 		return nil
 	})
 	patientCount := int(patients.GetCardinality())

@@ -654,7 +654,8 @@ type EnrollPatientsResponse struct {
 	// Zero-based positions of the tokens that were first enrolled with another
 	// policy, whose prior spend has changed, or whose ID has a higher value, and of
 	// those with a prior spend whose total exceeds the allowance or is unbounded.
-	// These keep their policy and gain the hospital, and their value counts.
+	// These keep their policy and gain the hospital, and their value counts unless
+	// they are in replaced_positions.
 	ConflictPositions []uint32 `protobuf:"varint,3,rep,packed,name=conflict_positions,json=conflictPositions,proto3" json:"conflict_positions,omitempty"`
 	// Patients that were already enrolled, and whose prior spend has risen.
 	RaisedPriorSpendCount uint32 `protobuf:"varint,4,opt,name=raised_prior_spend_count,json=raisedPriorSpendCount,proto3" json:"raised_prior_spend_count,omitempty"`
@@ -666,8 +667,12 @@ type EnrollPatientsResponse struct {
 	// zero: the number of duplicates that the person had when the hospital first
 	// stated this prior spend for the token.
 	DuplicateCounts []uint32 `protobuf:"varint,6,rep,packed,name=duplicate_counts,json=duplicateCounts,proto3" json:"duplicate_counts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of conflict_positions whose prior spend does not count, because the
+	// operator has corrected that value to a lower one. If the value is right, the
+	// operator must correct the entry again.
+	ReplacedPositions []uint32 `protobuf:"varint,7,rep,packed,name=replaced_positions,json=replacedPositions,proto3" json:"replaced_positions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EnrollPatientsResponse) Reset() {
@@ -738,6 +743,13 @@ func (x *EnrollPatientsResponse) GetUnboundedPositions() []uint32 {
 func (x *EnrollPatientsResponse) GetDuplicateCounts() []uint32 {
 	if x != nil {
 		return x.DuplicateCounts
+	}
+	return nil
+}
+
+func (x *EnrollPatientsResponse) GetReplacedPositions() []uint32 {
+	if x != nil {
+		return x.ReplacedPositions
 	}
 	return nil
 }
@@ -2669,14 +2681,15 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x121\n" +
 	"\x12shares_prior_spend\x18\x06 \x01(\bH\x00R\x10sharesPriorSpend\x88\x01\x01\x12\x19\n" +
 	"\bspend_id\x18\a \x01(\tR\aspendIdB\x15\n" +
-	"\x13_shares_prior_spend\"\xac\x02\n" +
+	"\x13_shares_prior_spend\"\xdb\x02\n" +
 	"\x16EnrollPatientsResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\rR\x0epatientIndexes\x12%\n" +
 	"\x0eenrolled_count\x18\x02 \x01(\rR\renrolledCount\x12-\n" +
 	"\x12conflict_positions\x18\x03 \x03(\rR\x11conflictPositions\x127\n" +
 	"\x18raised_prior_spend_count\x18\x04 \x01(\rR\x15raisedPriorSpendCount\x12/\n" +
 	"\x13unbounded_positions\x18\x05 \x03(\rR\x12unboundedPositions\x12)\n" +
-	"\x10duplicate_counts\x18\x06 \x03(\rR\x0fduplicateCounts\"0\n" +
+	"\x10duplicate_counts\x18\x06 \x03(\rR\x0fduplicateCounts\x12-\n" +
+	"\x12replaced_positions\x18\a \x03(\rR\x11replacedPositions\"0\n" +
 	"\x16ResolvePatientsRequest\x12\x16\n" +
 	"\x06tokens\x18\x01 \x01(\fR\x06tokens\"o\n" +
 	"\x17ResolvePatientsResponse\x12'\n" +

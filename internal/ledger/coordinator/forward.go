@@ -70,6 +70,7 @@ func (protocol *Protocol) declareBatch(
 			response.RaisedPriorSpendCount += answer.GetRaisedPriorSpendCount()
 			response.ConflictPositions = appendSelected(response.ConflictPositions, part.positions, answer.GetConflictPositions())
 			response.UnboundedPositions = appendSelected(response.UnboundedPositions, part.positions, answer.GetUnboundedPositions())
+			response.ReplacedPositions = appendSelected(response.ReplacedPositions, part.positions, answer.GetReplacedPositions())
 			forwarded.positions = appendSelected(forwarded.positions, part.positions, result.ForwardedPositions)
 			for number, namedIndex := range result.ForwardedNamedIndexes {
 				namedIndexes[part.positions[result.ForwardedPositions[number]]] = namedIndex

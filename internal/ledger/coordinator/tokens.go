@@ -104,6 +104,7 @@ func (protocol *Protocol) EnrollTokens(ctx context.Context, enrollment Enrollmen
 			}
 			response.ConflictPositions = append(response.ConflictPositions, answer.ConflictPositions...)
 			response.UnboundedPositions = append(response.UnboundedPositions, answer.UnboundedPositions...)
+			response.ReplacedPositions = append(response.ReplacedPositions, answer.ReplacedPositions...)
 			response.EnrolledCount += answer.EnrolledCount
 			response.RaisedPriorSpendCount += answer.RaisedPriorSpendCount
 			return nil
@@ -113,6 +114,7 @@ func (protocol *Protocol) EnrollTokens(ctx context.Context, enrollment Enrollmen
 		return nil, err
 	}
 	slices.Sort(response.UnboundedPositions)
+	slices.Sort(response.ReplacedPositions)
 	slices.Sort(response.ConflictPositions)
 	// A duplicate may conflict both by its policy and at its kept token.
 	response.ConflictPositions = slices.Compact(response.ConflictPositions)

@@ -45,6 +45,8 @@ type declarationEffect struct {
 	// isConflict reports that the entry has another value, or that the person is overspent. Unlike isRaised, it is the
 	// same for a retry.
 	isConflict bool
+	// isReplaced reports that the value does not count, because a correction has replaced it with a lower one.
+	isReplaced bool
 }
 
 // declareEntry adds positive units, which were stated for the token at namedIndex, to the token at index.
@@ -71,7 +73,7 @@ func (shard *Shard) declareEntry(index patient.Index, source *spendSource, named
 	previousUnits, wasUnbounded := sumEntries(set)
 	stored := findEntry(set, added)
 	isReplaced := slices.ContainsFunc(set.Entries, func(entry *statev1.SpendEntry) bool {
-		return slices.Contains(entry.ReplacedUnits, units) && (entry == stored || mayBeSameImport(entry, source.hospital, namedIndex))
+		return slices.Contains(entry.ReplacedUnits, units) && (entry == stored || isSameImport(entry, added))
 	})
 	if !isReplaced {
 		// After a merge, hospitals list the kept token in place of the duplicate, often with the duplicate's value.
@@ -80,7 +82,7 @@ func (shard *Shard) declareEntry(index patient.Index, source *spendSource, named
 			return value.Units == units && value.Order == source.order && value.Shared == source.isShared
 		})
 		// Hospitals repeat whole files, so a repeated value writes nothing.
-		if addImportedEntry(set, source.hospital, namedIndex, added); !isStored || len(set.Entries) != entryCount {
+		if addImportedEntry(set, added); !isStored || len(set.Entries) != entryCount {
 			shard.writePriorSpend(index, record)
 		}
 	}
@@ -92,6 +94,7 @@ func (shard *Shard) declareEntry(index patient.Index, source *spendSource, named
 	return declarationEffect{
 		isRaised: totalUnits > previousUnits || isUnbounded && !wasUnbounded, isUnbounded: isEntryUnbounded(entry, set.Order),
 		isConflict: getEntryUnits(entry) != units || isUnbounded || shard.exceedsAllowance(index, record),
+		isReplaced: isReplaced && getEntryUnits(entry) < units,
 	}
 }
 
@@ -114,6 +117,9 @@ func (batch *declarationBatch) recordEffect(position int, namedIndex patient.Ind
 	}
 	if effect.isUnbounded {
 		result.Enrollment.UnboundedPositions = append(result.Enrollment.UnboundedPositions, uint32(position))
+	}
+	if effect.isReplaced {
+		result.Enrollment.ReplacedPositions = append(result.Enrollment.ReplacedPositions, uint32(position))
 	}
 	return batch.recordRise(position, effect.isRaised) || effect.isConflict
 }

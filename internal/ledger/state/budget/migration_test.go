@@ -234,3 +234,25 @@ func TestMigrationKeepsEachKindOfTotalInBoundedCommands(t *testing.T) {
 		t.Errorf("%d patients have a record, expected only the %d with two spends, and no row of version 3", itemizedCount, recordCount)
 	}
 }
+
+func TestSpendIDIsAddedToAnEqualFirstVersionValue(t *testing.T) {
+	for _, isVoided := range []bool{false, true} {
+		shard, expectedUnits := newUpgradedShard(t, 30, []string{"north"}), uint64(60)
+		if shard.migrate(); isVoided {
+			shard.mustApply(makeCorrection("version-1:INDEX", 0, 1))
+			expectedUnits = 30
+		}
+		joint := testValue{"north", 30, 8, false}.makeCommand()
+		joint.GetEnroll().SpendId = "joint"
+		shard.mustApply(joint)
+		shard.expectSpend(expectedUnits, !isVoided)
+	}
+}
+
+func TestVoidFirstVersionValueHidesNoValueOfAnotherHospital(t *testing.T) {
+	shard := newUpgradedShard(t, 30, []string{"north"}, testValue{"south", 0, 8, false})
+	shard.migrate()
+	shard.expectSpend(65, true, testValue{"north", 35, 8, false})
+	shard.mustApply(makeCorrection("version-1:INDEX", 0, 1))
+	shard.expectSpend(65, false, testValue{"south", 30, 8, false})
+}

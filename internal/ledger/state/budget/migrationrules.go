@@ -58,7 +58,7 @@ func (shard *Shard) convertRecord(index patient.Index, earlier earlierState) *st
 	for _, value := range record.ValuesAfterMerge {
 		entry := convertValue(originHospital, index, value)
 		entry.MayRepeat = true
-		addImportedEntry(set, value.Hospital, index, entry)
+		addImportedEntry(set, entry)
 	}
 	// A kept token of version 3 has a copy of its duplicates' values, which a restore may have lost on their own shards.
 	for _, duplicate := range record.Merge.GetDuplicates() {
@@ -107,7 +107,7 @@ func convertToken(index patient.Index, token *statev1.TokenPriorSpend) *statev1.
 	}
 	for _, value := range token.Values {
 		if value.DuplicateCount == 0 {
-			addImportedEntry(set, value.Hospital, index, convertValue(originHospital, index, value))
+			addImportedEntry(set, convertValue(originHospital, index, value))
 		}
 	}
 	for _, value := range token.Values {
@@ -125,12 +125,12 @@ func convertValue(origin statev1.SpendOrigin, index patient.Index, value *statev
 	}
 }
 
-// addImportedEntry is [addEntry] for a value that a hospital states for the token at namedIndex. The value replaces each
+// addImportedEntry is [addEntry] for a value that an import states. The value replaces each
 // migrated entry without an ID that it repeats. So the result does not depend on the order of imports either.
-func addImportedEntry(set *statev1.SpendEntrySet, hospitalName string, namedIndex patient.Index, added *statev1.SpendEntry) {
+func addImportedEntry(set *statev1.SpendEntrySet, added *statev1.SpendEntry) {
 	value := added.Values[0]
 	set.Entries = slices.DeleteFunc(set.Entries, func(entry *statev1.SpendEntry) bool {
-		isRepeated := mayBeSameImport(entry, hospitalName, namedIndex) && getEntryUnits(entry) == value.Units && entry.Values[0].Order <= value.Order
+		isRepeated := mayBeSameImport(entry, added) && getEntryUnits(entry) == value.Units && entry.Values[0].Order <= value.Order
 		if isRepeated {
 			added.ReplacedUnits = sortDistinct(append(added.ReplacedUnits, entry.ReplacedUnits...))
 		}
@@ -139,11 +139,19 @@ func addImportedEntry(set *statev1.SpendEntrySet, hospitalName string, namedInde
 	addEntry(set, added)
 }
 
-// mayBeSameImport reports whether entry was migrated without an ID, and may be from the hospital's row for the token at namedIndex.
-func mayBeSameImport(entry *statev1.SpendEntry, hospitalName string, namedIndex patient.Index) bool {
+// mayBeSameImport reports whether entry was migrated without an ID, and may be from the same row as imported. No earlier
+// version had spend IDs, so a value with one is another spend.
+func mayBeSameImport(entry, imported *statev1.SpendEntry) bool {
 	isOfToken := entry.Origin == originUnmatched ||
-		(entry.Origin == originFirstVersion || entry.Origin == originRestored) && entry.PatientIndex == namedIndex
-	return isOfToken && mayHaveStated(entry, hospitalName)
+		(entry.Origin == originFirstVersion || entry.Origin == originRestored) && entry.PatientIndex == imported.PatientIndex
+	return imported.Origin == originHospital && isOfToken && mayHaveStated(entry, imported.Hospital)
+}
+
+// isSameImport is [mayBeSameImport], but false if another hospital may be the source of entry. A correction of such an
+// entry must not hide an equal value, which may be a separate spend.
+func isSameImport(entry, imported *statev1.SpendEntry) bool {
+	isOtherHospital := func(name string) bool { return name != "" && name != imported.Hospital }
+	return mayBeSameImport(entry, imported) && entry.Origin != originRestored && !slices.ContainsFunc(entry.SourceHospitals, isOtherHospital)
 }
 
 // deleteMatchedValues follows the absorption of duplicates. Version 3 stored a value for a merged person both at the

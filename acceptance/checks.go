@@ -204,7 +204,7 @@ func checkRenewals(analysis *analysis, report reporter) {
 	}
 }
 
-const expectedClusterVersion = 3
+const expectedClusterVersion = 4
 
 // checkClusterVersions requires that no fault, old disk or new node lowers the version.
 func checkClusterVersions(analysis *analysis, report reporter) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -95,6 +96,11 @@ func (cluster *cluster) restoreNode(ctx context.Context, node *server) error {
 // reserveAfterRestore names every tracked patient by token.
 func (run *run) reserveAfterRestore(ctx context.Context) error {
 	hospital, restore, patients := run.hospitals[0], &run.record.Restore, run.record.listTrackedPatients()
+	// Each late patient has only one hospital so far.
+	lateEnrollment := client.Enrollment{Policy: "large", Tokens: slices.Collect(maps.Values(run.lateTokens))}
+	if _, err := hospital.EnrollTokens(ctx, lateEnrollment); err != nil && len(run.lateTokens) > 0 {
+		return err
+	}
 	var tokens []client.Token
 	for _, patient := range patients {
 		tokens = append(tokens, run.population.tokens[patient])

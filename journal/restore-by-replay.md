@@ -1,0 +1,50 @@
+# Restore by replay
+
+**Problem.** Version 3 rebuilt the time after a backup from receipts that every hospital kept, through a second implementation of enrollment, prior
+spend and merges ([the earlier design](backup-and-restore.md)). About ten known issues had that one cause. It also needed two numbers that nobody could
+check, and an edit of every node's configuration. With [the archive](archive-model.md), the log itself survives, and the remaining problem is that each
+group's log ends at another instant.
+
+## Decisions
+
+Only the chosen designs were built, unless a row has numbers.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What changes the state | One command for each kind of group, through `Apply`. The restore reads the other groups to fill it in. | Offline methods, as before: they were where the second implementation grew. |
+| A hold whose decision the decision group has already discarded | An observer keeps discarded decisions until the shard's replay has passed them | Charging it in full. A round that was aborted in the last second would cost 3 million patients a round, although the archive has its end. Access records would resolve only direct transactions. |
+| Sequence numbers | Continue above the highest that any shard has seen, and restart the queues at 0 | A jump of 2^40 for each epoch. The access log is listed by counting through sequence numbers. |
+| Models, which lag the log | The log keeps an empty placeholder, so that every command applies as it did. The restore fills it if the hash matches, and otherwise drops the version. | Zeros of the right size: 4 MB for each masked sum and model of the replay. |
+| A study that retains one version, whose successor is not archived | The observer also keeps the newest version that retention deleted | Stopping the study |
+| Running studies | They continue. A pause waits for the archive, so none is lost. | Pausing all, as before, which was a manual step for each study. It remains for a stated bound. |
+| The restore's ID | A file in the data directory. An empty node asks the archive, and then its peers. | The configuration. A stale value there caused a rollback in version 2. |
+| Which epoch a repeated `prepare` starts from | The latest that has run or that a node has applied. It fences the prepared ones too. | Always the newest. A mistyped `--unrecorded-share 1` could then never be corrected. |
+| A restore of a running ledger | Refused without a flag, if a node answers or the archive grows within 2 s | No check, since the fence makes it safe. But it cannot be undone, and the archive's records lead from any copy to production's locations: an operator who rehearsed as in version 3, on a copy, would have ended production. |
+| A backup | One more snapshot with log indexes, and with the archive's key and locations | Restoring it by itself, which would bring back the gap although the log exists. |
+| An auditor's longer copy | The marker is the restore's first record, so `--live` can prove that all before it matches. It still fails. | Success with a note. The operator can write a marker at will, so a loss must be noticed once. |
+| Where the replay keeps state | A temporary Pebble store | Reading the snapshot's chunks on demand, as version 3 did. Each new transaction looks up its key, which would decrypt 1 MB once the index outgrows the cache. |
+
+## Speed
+
+`prepare` on one archive: 14 million enrollments, 120 rounds of 3 million patients and 120,000 transactions, in 8 shards. The machine's 32 cores were
+shared, at a load of 30 to 50, so the times are rough.
+
+| Version | Time | CPU |
+| --- | --- | --- |
+| Shards first and then the decision groups, each key written to Pebble by itself | 28 s | 100 s |
+| One pass for all groups | 14 s | 99 s |
+| Also a write buffer of 16 MB for each group | 11 s, 16 s | 83 s, 88 s |
+
+The first design replayed the shards first, so that their holds could select the decisions to keep. One pass needs only a lower bound of each shard's
+position, which is also less code. I expected the buffer to matter most, from a profile in which Pebble had half of the CPU. Measured by itself, on
+newer code of the shards, it gained only 13% of the CPU. Enrollment is still 40% of it here, because this log has all of it.
+[Performance](../docs/performance.md#restore) has the longer run.
+
+## What went wrong
+
+- The first version reset `max_unarchived_share` to its default, because the setting lives in the placement, which a restore drops. An operator's 0
+  would silently have become 0.1%.
+- `node remove` is acknowledged before its last move is archived. The catalog then remembered the node as "removing", and forgot it at the next restore.
+- I judged it too rare to matter that a decision group's snapshot can be later than a confirmation whose `Settle` the shard has not archived. The
+  simulation found it at once, as an overcharge.
+- A later merge needs `--assume-unsampled` if a direct transaction that was charged in full had both tokens. A commit may declare sampling, and that commit is lost.

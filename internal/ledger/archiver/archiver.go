@@ -6,6 +6,7 @@
 //	snapshots.go    each group's leader takes its snapshots
 //	models.go       each decision group's leader writes the latest models
 //	maintenance.go  backfill, and pruning by the catalog's leader
+//	location.go     one location's checks and failures
 //	settings.go     the list of locations, and its changes
 //
 // docs/contributor/archive.md explains the protocol.

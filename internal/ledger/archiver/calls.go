@@ -107,7 +107,7 @@ func (archiver *Archiver) newFilter(isSampled bool) replication.ResultFilter {
 // selectFilter returns nil for a command whose result never waits, and an error for one that must not be proposed now.
 func (archiver *Archiver) selectFilter(id sharding.GroupID, command []byte, isSampled bool) (replication.ResultFilter, error) {
 	rule := FindRule(id, command, isSampled)
-	if outage := archiver.outage.Load(); outage != nil && archiver.wouldWait(id, rule, command) {
+	if outage := archiver.outage.Load(); outage != nil && archiver.wouldWait(id, rule, command, isSampled) {
 		return nil, fmt.Errorf("%w, so %s has refused the call: %w", ErrUnavailable, id, *outage)
 	}
 	switch {
@@ -120,9 +120,9 @@ func (archiver *Archiver) selectFilter(id sharding.GroupID, command []byte, isSa
 }
 
 // wouldWait reports whether this node leads, and can tell that command would have an effect without an answer.
-func (archiver *Archiver) wouldWait(id sharding.GroupID, rule Rule, command []byte) bool {
+func (archiver *Archiver) wouldWait(id sharding.GroupID, rule Rule, command []byte, isSampled bool) bool {
 	group := archiver.groups[id]
-	if group == nil || rule != RuleWait && rule != RuleCountHold {
+	if group == nil || rule == RuleNoWait || rule == RuleApplyAndWait {
 		return false
 	}
 	archiver.lockGate(group)
@@ -132,8 +132,8 @@ func (archiver *Archiver) wouldWait(id sharding.GroupID, rule Rule, command []by
 	} else if rule == RuleWait {
 		return true
 	}
-	group.costUnits, _ = AppendCosts(group.costUnits[:0], id, command, nil)
-	return !group.gate.HasRoom(group.costUnits, archiver.GetPolicies())
+	costUnits, isKnown := appendExpectedCosts(group.costUnits[:0], id, command)
+	return isKnown && (isSampled || !group.gate.HasRoom(costUnits, archiver.GetPolicies()))
 }
 
 // StartProposal is [replication.Host.StartProposal] behind the gate. It allocates nothing unless the result waits.

@@ -117,6 +117,9 @@ func TestOutageOfEveryLocationLosesNothing(t *testing.T) {
 	sampled := &pomonav1.Mechanism{NoiseMultiplier: smallCostMultiplier, SamplingRate: 0.1}
 	testutil.RequireErrorText(t, f.reservePatient(f.newBriefContext(), "sampled", 3, sampled), outageText)
 	testutil.RequireErrorText(t, f.withdrawPatient(f.newBriefContext(), 5), "repeat the call")
+	if openCount := f.getReport().Groups[3].ReservationCount; openCount != 3 {
+		t.Errorf("%d transactions are open, expected that the refused ones were not opened", openCount)
+	}
 	if budget := f.getBudget(3); !f.getBudget(4).ConsentWithdrawn || budget.ReservedUnits != 0 {
 		t.Errorf("budgets are %v and %v, expected the kept token's withdrawal, and no hold of a refused call", f.getBudget(4), budget)
 	}

@@ -85,6 +85,14 @@ func (archiver *Archiver) checkLocation(ctx context.Context, location *location,
 	return archiver.stopIfFenced(err)
 }
 
+// checkLocations is checkLocation for a result of listWorkingLocations.
+func (archiver *Archiver) checkLocations(ctx context.Context, locations []*location, working archive.Archive) (err error) {
+	for index, location := range locations {
+		err = errors.Join(err, archiver.checkLocation(ctx, location, working.Locations[index]))
+	}
+	return err
+}
+
 // stopIfFenced returns err.
 func (archiver *Archiver) stopIfFenced(err error) error {
 	if errors.Is(err, archive.ErrFenced) {

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -40,7 +41,7 @@ func (archiver *Archiver) writeModels(ctx context.Context, id sharding.GroupID) 
 			if latest.Version == written.version || latest.IsRunning && time.Since(written.writeTime) < modelInterval {
 				continue
 			}
-			_, working, _ := archiver.listWorkingLocations()
+			locations, working, _ := archiver.listWorkingLocations()
 			if len(working.Locations) == 0 || ctx.Err() != nil {
 				break
 			}
@@ -52,13 +53,14 @@ func (archiver *Archiver) writeModels(ctx context.Context, id sharding.GroupID) 
 			}
 			model, err := archiver.readModel(id, latest.Study)
 			if err == nil {
-				err = working.WriteModel(ctx, model)
+				err = cmp.Or(working.WriteModel(ctx, model), archiver.checkLocations(ctx, locations, working))
 			}
 			if err == nil {
 				writtenByStudy[latest.Study] = writtenModel{model.Metadata.Version, time.Now()}
 			} else if !errors.Is(err, errModelReplaced) && ctx.Err() == nil {
 				archiver.logger.Warn("a model was not archived in every location", "study", latest.Study, "error", flattenError(err))
-				writtenByStudy[latest.Study] = writtenModel{written.version, time.Now()}
+				// A running study tries again when a tenth of the interval has passed.
+				writtenByStudy[latest.Study] = writtenModel{written.version, time.Now().Add(modelInterval/10 - modelInterval)}
 			}
 		}
 	}

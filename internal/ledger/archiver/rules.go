@@ -102,6 +102,8 @@ var (
 	enterVersionNumber = getFieldNumber(&statev1.VersionCommand{}, "enter_version")
 	reserveStudyNumber = getFieldNumber(&statev1.Reserve{}, "study")
 	reserveCostsNumber = getFieldNumber(&statev1.Reserve{}, "cost_units")
+	openNumber         = getFieldNumber(&statev1.DecisionCommand{}, "open_transaction")
+	openCostsNumber    = getFieldNumber(&statev1.OpenTransaction{}, "cost_units")
 	outcomeNumber      = getFieldNumber(&statev1.DecisionResult{}, "outcome")
 	transactionNumber  = getFieldNumber(&pomonav1.Outcome{}, "transaction")
 	stateNumber        = getFieldNumber(&pomonav1.Outcome{}, "state")
@@ -139,10 +141,23 @@ func AppendCosts(costUnits []uint64, id sharding.GroupID, command, result []byte
 		}
 		packed = findField(outcome, outcomeCostsNumber)
 	}
-	for units, length := protowire.ConsumeVarint(packed); length > 0; units, length = protowire.ConsumeVarint(packed) {
-		costUnits, packed = append(costUnits, units), packed[length:]
+	return appendPacked(costUnits, packed), true
+}
+
+// appendExpectedCosts is like [AppendCosts] before the command is proposed. Only a Reserve and an OpenTransaction tell them.
+func appendExpectedCosts(costUnits []uint64, id sharding.GroupID, command []byte) (extended []uint64, isKnown bool) {
+	if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
+		return AppendCosts(costUnits, id, command, nil)
 	}
-	return costUnits, true
+	open := findField(command, openNumber)
+	return appendPacked(costUnits, findField(open, openCostsNumber)), open != nil
+}
+
+func appendPacked(values []uint64, packed []byte) []uint64 {
+	for value, length := protowire.ConsumeVarint(packed); length > 0; value, length = protowire.ConsumeVarint(packed) {
+		values, packed = append(values, value), packed[length:]
+	}
+	return values
 }
 
 // GetBarrierFunc returns the test for the commands that counted holds and gated queries must not depend on before they are

@@ -106,10 +106,8 @@ func (archiver *Archiver) findParent(ctx context.Context, group *group, schedule
 	}
 	if parent := schedule.parent; parent != nil {
 		// The snapshot counts only if it has preceded every fence.
-		for index, location := range locations {
-			if err := archiver.checkLocation(ctx, location, working.Locations[index]); err != nil {
-				return err
-			}
+		if err := archiver.checkLocations(ctx, locations, working); err != nil {
+			return err
 		}
 		interval := archiver.configuration.Ledger.Archive.GetSnapshotInterval()
 		schedule.dueTime = time.Now().Add(interval - max(time.Since(time.UnixMilli(parent.TimeUnixMs)), 0))

@@ -11,7 +11,7 @@ export GOEXPERIMENT ?= simd
 export RAPID_SEED ?= 1
 
 .PHONY: build install demo test test-go test-packages test-simulation test-portable test-python python-environment
-.PHONY: lint lint-python simulate acceptance upgrade-test fuzz mutation-test model-check generate clean
+.PHONY: lint lint-python simulate acceptance disaster-test upgrade-test fuzz mutation-test model-check generate clean
 
 GO_BUILD = CGO_ENABLED=0 $(GO) build -trimpath
 
@@ -74,6 +74,12 @@ SEED ?= 0
 REPLICAS ?= 3
 acceptance: build
 	PYTHONPATH=python/src $(GO) run ./acceptance -python $(PYTHON) -duration $(DURATION) -seed $(SEED) -replicas $(REPLICAS) -scenario '$(SCENARIO)'
+
+# Destroys a loaded ledger at MOMENTS random moments of each scenario that matches SCENARIO, and checks each restore.
+MOMENTS ?= 50
+disaster-test:
+	$(GO) test -count=1 -timeout 0 -parallel $(TEST_JOBS) -v -run 'TestRestoreKeepsItsGuarantees/($(SCENARIO))' ./internal/verify/disaster \
+		-moments $(MOMENTS) -seed $(FIRST_SEED) -check-times
 
 # Upgrades a loaded cluster from the release at OLD_POMONA in each order of roles, and tries each rollback.
 # That release's pomona-bench must be beside it.

@@ -40,7 +40,7 @@ func (load *load) readState(source *site) *ledgerState {
 	var reads errgroup.Group
 	var mutex sync.Mutex
 	reads.SetLimit(16)
-	startRead := func(read func() (store func(), err error)) {
+	startRead := func(subject string, read func() (store func(), err error)) {
 		reads.Go(func() error {
 			for {
 				switch store, err := read(); {
@@ -53,28 +53,29 @@ func (load *load) readState(source *site) *ledgerState {
 					store()
 					return nil
 				case err != nil && !client.IsRetryable(err) || !sleep(ctx, 50*time.Millisecond):
-					return cmp.Or(err, ctx.Err())
+					return fmt.Errorf("read %s: %w", subject, cmp.Or(err, ctx.Err()))
 				}
 			}
 		})
 	}
 	// An outcome that is read before the budgets is in them.
 	for _, opened := range load.transactions {
-		startRead(func() (func(), error) {
+		startRead("transaction "+opened.key, func() (func(), error) {
 			response, err := source.hospital.GetTransaction(ctx, &pomonav1.GetTransactionRequest{Key: opened.key})
 			return func() { state.transactions[opened] = response.Transaction }, err
 		})
 	}
 	for _, trained := range load.studies {
-		startRead(func() (func(), error) {
+		startRead(trained.name, func() (func(), error) {
 			described, attempts, err := load.readStudy(ctx, source, trained)
 			return func() { state.studies[trained], state.attempts[trained] = described, attempts }, err
 		})
 	}
 	for _, named := range load.patients {
-		startRead(func() (func(), error) {
+		startRead(fmt.Sprint("the budget of patient ", named.number), func() (func(), error) {
 			budget, err := source.operator.GetBudget(ctx, &pomonav1.GetBudgetRequest{Token: named.token[:]})
-			if budget.GetProvisional() {
+			// An unfinished merge stays provisional until it is repeated.
+			if budget.GetProvisional() && !budget.Merge.GetPending() {
 				return nil, nil
 			}
 			return func() { state.budgets[named] = budget }, err

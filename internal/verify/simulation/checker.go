@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -128,11 +129,13 @@ type checkedMachine struct {
 	commandCount uint64
 }
 
-// hiddenCountStore hides countKey from a state machine that scans everything.
+// hiddenCountStore hides countKey, and the replica's archive mark, from a state machine that scans everything.
 type hiddenCountStore struct{ statestore.Store }
 
 func (store hiddenCountStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	store.Store.Scan(start, end, func(key, value []byte) bool { return bytes.Equal(key, countKey) || visit(key, value) })
+	store.Store.Scan(start, end, func(key, value []byte) bool {
+return bytes.Equal(key, countKey) || string(key) == replica.ArchiveMarkKey || visit(key, value)
+})
 }
 
 func (checker *checker) openMachine(store statestore.Store) (statestore.StateMachine, error) {

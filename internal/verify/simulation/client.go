@@ -15,7 +15,7 @@ const requestTimeout = 3 * time.Second
 // Propose sends command to a node, usually one that believes it leads, and calls
 // done exactly once, in a later event. It does not retry. After
 // [replica.ErrOutcomeUnknown] the command may still be applied, even much later;
-// after any other error it never is.
+// after any other error it never is, unless the run has an archive.
 func (simulation *Simulation) Propose(groupID uint32, command []byte, done func(result []byte, err error)) {
 	simulation.ProposeAt(simulation.drawRecipient(groupID), groupID, command, done)
 }
@@ -37,7 +37,7 @@ func (simulation *Simulation) ProposeAt(nodeID uint64, groupID uint32, command [
 					simulation.IncrementCounter("command/overloaded")
 				}
 			}
-			respond(outcome.Result, outcome.Err)
+			simulation.getNode(nodeID).archiver.deliverResult(groupID, command, outcome, func(err error) { respond(outcome.Result, err) })
 		})
 	})
 }
@@ -57,7 +57,8 @@ func (simulation *Simulation) Query(groupID uint32, query []byte, done func(resu
 					checker.fail("stale read: node %d had applied %d commands, expected at least %d", nodeID, commandCount, minimumCount)
 				}
 				simulation.IncrementCounter("query/answered")
-				respond(machine.Query(query), nil)
+				result := machine.Query(query)
+				simulation.getNode(nodeID).archiver.deliverQueryResult(groupID, query, func(err error) { respond(result, err) })
 			})
 		})
 	})

@@ -21,6 +21,8 @@ type node struct {
 	oldImages []*disk
 	// replicas is indexed by group, and nil while the node is down.
 	replicas []*simulatedReplica
+	// archiver is nil in a run without an archive.
+	archiver *simulatedArchiver
 	// incarnation increases whenever the process starts or stops.
 	incarnation int
 	// clock is the process's monotonic time, which advances with its ticks.
@@ -90,6 +92,9 @@ func (node *node) start() {
 			node.startReplica(group)
 		}
 	}
+	if node.simulation.archive != nil {
+		node.startArchiver()
+	}
 	node.scheduleTick(node.incarnation)
 }
 
@@ -110,6 +115,7 @@ func (node *node) startReplica(group *group) {
 		Storage:     node.engine,
 		Environment: started,
 		Open:        group.checker.openMachine,
+		IsBarrier:   simulation.getBarrierFunc(group.id),
 		Limits:      simulation.limits,
 		Logger:      simulation.logger.With("node", node.id),
 	})

@@ -7,6 +7,7 @@
 // operator moves replicas between nodes (operator.go), while a [Workload] sends
 // requests (client.go). In the second, the faults stop, and the workload must
 // finish and every group converge. Safety is checked in both (checker.go).
+// A ledger's groups can also write an archive, and be restored from it (archive.go).
 package simulation
 
 import (
@@ -43,6 +44,8 @@ type Config struct {
 	FaultDuration time.Duration
 	// HasCleanStops makes half of the faults clean stops.
 	HasCleanStops bool
+	// Archive is nil for groups without one.
+	Archive *ArchiveConfig
 	// Log, if set, receives the faults and the replicas' events.
 	Log io.Writer
 }
@@ -82,6 +85,7 @@ type Simulation struct {
 	groups    []*group
 	network   networkState
 	faultPlan faultPlan
+	archive   *archiveState
 	// voterCount is the size of every group, except during a move.
 	voterCount int
 	isHealed   bool
@@ -137,6 +141,10 @@ func (simulation *Simulation) runPhases() {
 	}
 	simulation.createNodes()
 	simulation.createGroups()
+	if simulation.config.Archive != nil {
+		simulation.createArchive()
+		defer simulation.archive.stopOperations()
+	}
 	for _, node := range simulation.nodes {
 		node.start()
 	}

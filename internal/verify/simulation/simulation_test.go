@@ -165,10 +165,17 @@ func TestMergesKeepOneAllowanceUnderFaults(t *testing.T) {
 		prior_spend/acknowledged prior_spend/forwarded prior_spend/absorbed prior_spend/corrected`)
 }
 
+func TestArchiveRestoresTheLedgerUnderFaults(t *testing.T) {
+	checkSeeds(t, ledgerworkload.MakeArchiveConfig, `
+		fault/location_hangs fault/location_refuses archive/backfilled archive/cost_counted archive/cost_waited archive/entries_dropped
+		archive/pruned archive/result_expired archive/result_released archive/snapshot_bridges_hole
+		restore/hold_charged restore/hold_settled restore/merge_unfinished restore/merged_afterwards restore/round_skipped restore/study_rewound`)
+}
+
 func TestSeedDeterminesRun(t *testing.T) {
 	var previousChecksum uint32
-	for seed := range uint64(8) {
-		makeSeedConfig := []func(uint64) simulation.Config{makeConfig, ledgerworkload.MakeConfig}[seed%2]
+	for seed := range uint64(9) {
+		makeSeedConfig := []func(uint64) simulation.Config{makeConfig, ledgerworkload.MakeConfig, ledgerworkload.MakeArchiveConfig}[seed%3]
 		first, firstErr := simulation.Run(makeSeedConfig(seed))
 		second, secondErr := simulation.Run(makeSeedConfig(seed))
 		if firstErr != nil || secondErr != nil {

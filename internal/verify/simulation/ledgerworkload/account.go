@@ -32,6 +32,8 @@ type account struct {
 	groups [decisionGroupCount]groupAccount
 	// transactions holds every transaction and attempt, in order of opening.
 	transactions []*transaction
+	// holds has every hold that a shard has had.
+	holds []*hold
 	// reads are the budget reads in progress.
 	reads []*budgetRead
 	// blobsByID holds the values that clients have staged.
@@ -99,6 +101,10 @@ type transaction struct {
 type hold struct {
 	patients  []*patientAccount
 	startTime time.Duration
+	opened    *transaction
+	shard     uint32
+	// These are set only in a run with an archive: the positions of the commands that decided and ended the hold, or zero.
+	decisionPosition, endPosition int
 }
 
 func (opened *transaction) isDecided() bool {

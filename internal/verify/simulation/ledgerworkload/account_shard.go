@@ -128,7 +128,8 @@ func (account *account) addHold(shard uint32, opened *transaction, named []patie
 	if opened.isDecided() {
 		account.run.IncrementCounter("reserve/between_decision_and_delivery")
 	}
-	added := &hold{startTime: account.run.GetTime()}
+	added := &hold{startTime: account.run.GetTime(), opened: opened, shard: shard}
+	account.holds = append(account.holds, added)
 	account.shards[shard].holdCount++
 	for _, index := range named {
 		enrolled := account.shards[shard].patients[patient.GetSlot(index)]

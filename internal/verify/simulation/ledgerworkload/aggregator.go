@@ -1,6 +1,7 @@
 package ledgerworkload
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -173,9 +174,10 @@ func (aggregator *aggregator) releaseRound(group uint32, round uint64) {
 // releaseModel has different weights at each call, so that a second release would show.
 func (aggregator *aggregator) releaseModel(group uint32, attempt *pomonav1.AttemptID) {
 	var chunks []*statev1.DecisionCommand
-	release := &statev1.ReleaseModel{
-		Attempt: attempt,
-		Weights: aggregator.addBlob(&chunks, fmt.Append(nil, "weights ", aggregator.makeID())),
+	weights := fmt.Append(nil, "weights ", aggregator.makeID())
+	release := &statev1.ReleaseModel{Attempt: attempt, Weights: aggregator.addOmittedBlob(&chunks, weights, statev1.BlobKind_BLOB_KIND_MODEL)}
+	if hash := sha256.Sum256(weights); aggregator.loss != nil {
+		release.WeightsSha256 = hash[:]
 	}
 	isHealed := !aggregator.run.HasFaults()
 	aggregator.proposeAfter(group, chunks, release, func(result *statev1.DecisionResult) {

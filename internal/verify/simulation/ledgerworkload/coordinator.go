@@ -96,7 +96,8 @@ func (workload *workload) commitReservation(group uint32, reserved *coordinator.
 		commit.UnchargedPatientSet = patient.EncodeSet(uncharged)
 	}
 	if reserved.Outcome.GetAttempt() != nil {
-		commit.Round = &statev1.RoundCommit{MaskedSum: workload.addBlob(&staging.Chunks, fmt.Append(nil, "sum ", workload.makeID()))}
+		sum := fmt.Append(nil, "sum ", workload.makeID())
+		commit.Round = &statev1.RoundCommit{MaskedSum: workload.addOmittedBlob(&staging.Chunks, sum, statev1.BlobKind_BLOB_KIND_SEALED_SUM)}
 	}
 	workload.startTask(group, func(ctx context.Context, protocol *coordinator.Protocol) {
 		if commit.Round != nil && !workload.checkUncharged(ctx, protocol, group, commit, reserved, uncharged) {

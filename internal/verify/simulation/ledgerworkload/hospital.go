@@ -66,7 +66,7 @@ func (workload *workload) enrollPatients(shard uint32) {
 	policyID := random.Uint32N(uint32(len(capacityUnits)))
 	enroll := &statev1.Enroll{
 		Hospital: fmt.Sprint("hospital-", random.IntN(2)), RequestId: workload.makeID(), MergesPriorSpend: true, SharesPriorSpend: true,
-		Policy: &pomonav1.Policy{Id: policyID, CapacityUnits: capacityUnits[policyID]},
+		Policy: workload.makePolicy(policyID),
 	}
 	for range 3 {
 		number := random.IntN(tokensPerShard)
@@ -103,7 +103,8 @@ func (workload *workload) startTransaction(group uint32) {
 		drawn, id := workload.drawProcess(group), sharding.MakeDecisionGroupID(group)
 		drawn.runTask(func(ctx context.Context) {
 			reserveTransaction := drawn.protocol.ReserveTransaction
-			if len(open.Shards) > 0 && run.DrawChance(0.4) {
+			// A ledger that has an archive has no node of version 2.
+			if workload.loss == nil && len(open.Shards) > 0 && run.DrawChance(0.4) {
 				reserveTransaction = drawn.reserveAsSecondVersion
 			}
 			reserved, err := reserveTransaction(ctx, id, proto.CloneOf(open), cohort)

@@ -59,13 +59,16 @@ func (workload mergeWorkload) Start(run *simulation.Simulation) {
 // mergePatients repeats a merge until it is finished, unless its coordinator crashes, and sometimes afterwards.
 func (workload mergeWorkload) mergePatients(kept, duplicate *patientAccount) {
 	run := workload.run
+	kept.isMergeProposed, duplicate.isMergeProposed = true, true
 	workload.startTask(0, func(ctx context.Context, protocol *coordinator.Protocol) {
 		isFinished, err := protocol.MergePatients(ctx, coordinator.Merge{
 			KeptDigest: []byte(kept.digest), DuplicateDigest: []byte(duplicate.digest), AssumesUnsampled: true,
 		})
 		switch reason := apierror.GetReason(err); {
 		case isFinished:
-			run.IncrementCounter("merge/acknowledged")
+			if run.IncrementCounter("merge/acknowledged"); workload.loss != nil {
+				workload.loss.mergedPairs = append(workload.loss.mergedPairs, [2]*patientAccount{kept, duplicate})
+			}
 			if duplicate.kept == nil || duplicate.findKept() != kept.findKept() {
 				run.Fail(fmt.Errorf("patients %#x and %#x are two persons after their merge", kept.index, duplicate.index))
 			}
@@ -103,9 +106,9 @@ func (workload mergeWorkload) withdrawPerson(named *patientAccount) {
 // mergeAccount is a token's part in a merge.
 type mergeAccount struct {
 	// kept is set for a duplicate, and may have become a duplicate itself.
-	kept                                  *patientAccount
-	tokenCount                            uint32
-	isFinished, hasAcknowledgedWithdrawal bool
+	kept                                                   *patientAccount
+	tokenCount                                             uint32
+	isMergeProposed, isFinished, hasAcknowledgedWithdrawal bool
 	// The overlap is the coordinator's bound, and the other amounts are the account's own.
 	duplicateUnits, withheldUnits, overlapUnits uint64
 	// duplicatePolicyIDs are the policies whose ceilings also bind a kept token.
@@ -143,7 +146,11 @@ func (account *account) listTokens(kept *patientAccount) []*patientAccount {
 
 // computePersonSpend returns the true spend, in which a release with k tokens counts k² times, and the true allowance.
 func (account *account) computePersonSpend(kept *patientAccount) (spentUnits, allowanceUnits uint64) {
-	tokens, allowanceUnits := account.listTokens(kept), uint64(math.MaxUint64)
+	return account.computeSpend(account.listTokens(kept))
+}
+
+func (account *account) computeSpend(tokens []*patientAccount) (spentUnits, allowanceUnits uint64) {
+	allowanceUnits = math.MaxUint64
 	for position, token := range tokens {
 		spentUnits, allowanceUnits = spentUnits+token.spentUnits, min(allowanceUnits, capacityUnits[token.policyID])
 		for _, other := range tokens[:position] {

@@ -58,7 +58,7 @@ func (workload mergeWorkload) importPriorSpend(named *patientAccount, spendID st
 	position := slices.IndexFunc(tokens, func(token patient.Token) bool { return token.GetDigest() == patient.Digest([]byte(named.digest)) })
 	enrollment := coordinator.Enrollment{
 		RequestID: workload.makeID(), Hospital: "later", SpendID: spendID, Tokens: tokens[position : position+1], PriorSpendUnits: []uint64{units},
-		Policy: &pomonav1.Policy{Id: named.policyID, CapacityUnits: capacityUnits[named.policyID]},
+		Policy: workload.makePolicy(named.policyID),
 	}
 	workload.startTask(0, func(ctx context.Context, protocol *coordinator.Protocol) {
 		if _, err := protocol.EnrollTokens(ctx, enrollment); err != nil {

@@ -38,7 +38,6 @@ type taskKey struct{}
 
 func (workload *workload) newProcess() *process {
 	created := &process{workload: workload}
-	layout := sharding.Layout{ShardCount: shardCount, DecisionGroupCount: decisionGroupCount}
 	created.protocol = coordinator.NewProtocol(created, layout)
 	created.protocol.MaxAdmitBytes = workload.run.Random.IntN(100)
 	return created

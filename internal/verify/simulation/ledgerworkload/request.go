@@ -134,6 +134,15 @@ func (workload *workload) addBlob(commands *[]*statev1.DecisionCommand, value []
 	return blob
 }
 
+// addOmittedBlob is addBlob for a value that the archive's log omits.
+func (workload *workload) addOmittedBlob(commands *[]*statev1.DecisionCommand, value []byte, kind statev1.BlobKind) *statev1.Blob {
+	blob := workload.addBlob(commands, value)
+	if workload.loss != nil {
+		(*commands)[len(*commands)-1].GetStageChunk().Kind = kind
+	}
+	return blob
+}
+
 // proposeAfter proposes earlier in parallel, and then last if they all succeed.
 func (workload *workload) proposeAfter(
 	group uint32,

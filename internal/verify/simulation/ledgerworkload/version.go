@@ -40,6 +40,9 @@ func addGroup(config *simulation.Config, open statestore.OpenFunc) {
 func (workload *workload) proposeCommand(groupID uint32, command []byte, done func(result []byte, err error)) {
 	version, err := versioned.GetRequiredVersion(mustUnmarshal(command, getCommandType(groupID)), command)
 	workload.run.Fail(err)
+	if done = workload.loss.observeAnswers(groupID, command, done); workload.loss != nil {
+		version = clusterversion.Current
+	}
 	if version <= clusterversion.Normalize(workload.enteredVersions[groupID]) {
 		workload.run.Propose(groupID, command, done)
 		return

@@ -9,7 +9,7 @@
 //
 // An account follows the committed commands of every group (account.go, account_shard.go
 // and account_decision.go). It computes each patient's balance without the state machines,
-// and compares after every command.
+// and compares after every command. In a run with an archive, it is also the reference for each restore (loss.go).
 package ledgerworkload
 
 import (
@@ -60,6 +60,8 @@ func MakeConfig(seed uint64) simulation.Config {
 type workload struct {
 	run     *simulation.Simulation
 	account *account
+	// loss is nil in a run without an archive.
+	loss *lossWorkload
 	// clientFaultProbability applies to each request and to each step between requests.
 	clientFaultProbability float64
 	lastID                 uint64

@@ -79,11 +79,9 @@ func (source *ArchiveSource) OpenSnapshot(ctx context.Context, id sharding.Group
 	var candidates []Snapshot
 	var damage []error
 	for _, name := range source.snapshotNames[uint32(id)] {
-		snapshot, err := source.archive.ReadSnapshot(ctx, name)
+		snapshot, err := source.readSnapshot(ctx, name)
 		if err == nil {
-			candidates = append(candidates, Snapshot{snapshot, func(chunk *statev1.ChunkReference) ([]*statev1.KeyValuePair, error) {
-				return source.archive.ReadChunk(ctx, uint32(id), chunk)
-			}})
+			candidates = append(candidates, snapshot)
 		} else if damage = append(damage, err); !repository.IsDamage(err) {
 			return nil, err
 		}
@@ -109,6 +107,41 @@ func (source *ArchiveSource) OpenSnapshot(ctx context.Context, id sharding.Group
 		return store, err
 	}
 	return nil, errors.Join(append([]error{errors.New("no location has a readable snapshot")}, damage...)...)
+}
+
+func (source *ArchiveSource) readSnapshot(ctx context.Context, name archive.SnapshotName) (Snapshot, error) {
+	snapshot, err := source.archive.ReadSnapshot(ctx, name)
+	return Snapshot{snapshot, func(chunk *statev1.ChunkReference) ([]*statev1.KeyValuePair, error) {
+		return source.archive.ReadChunk(ctx, name.GroupID, chunk)
+	}}, err
+}
+
+// ReplayEarlierLog implements [Source]. Damage and holes here only raise the restore's charge, and so are no error.
+func (source *ArchiveSource) ReplayEarlierLog(
+	ctx context.Context, id sharding.GroupID, open func(statestore.Store) error, apply func(commands [][]byte) error,
+) error {
+	names := source.snapshotNames[uint32(id)]
+	position := slices.IndexFunc(names, func(name archive.SnapshotName) bool { return name.Index < source.snapshots[uint32(id)].Index })
+	if position < 0 {
+		return nil
+	}
+	var store statestore.Store
+	snapshot, err := source.readSnapshot(ctx, names[position])
+	if err == nil {
+		store, err = source.load(snapshot)
+	}
+	if err == nil {
+		err = open(store)
+	}
+	if err == nil {
+		_, err = source.archive.ReplayLog(ctx, map[uint32]uint64{uint32(id): snapshot.Index}, func(_ uint32, entry archive.Entry) error {
+			return apply(entry.Commands)
+		})
+	}
+	if repository.IsDamage(err) || errors.Is(err, archive.ErrIncomplete) {
+		return nil
+	}
+	return err
 }
 
 // ReadLogs implements [Source].

@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -56,7 +57,9 @@ type testLedger struct {
 	logs      map[sharding.GroupID][][]byte
 	// archivedVersions are the models that the archive has beside the log.
 	archivedVersions map[uint64]bool
-	lastID           uint64
+	// laterSnapshot is nil unless takeLaterSnapshot was called.
+	laterSnapshot statestore.MemoryStore
+	lastID        uint64
 }
 
 func openLedger(t reporter, stores map[sharding.GroupID]statestore.Store) *testLedger {
@@ -269,11 +272,17 @@ type cutSource struct {
 }
 
 func (source cutSource) OpenSnapshot(_ context.Context, id sharding.GroupID) (statestore.Store, error) {
+	if id == decisionID && source.laterSnapshot != nil {
+		return source.laterSnapshot.Clone(), nil
+	}
 	return source.snapshots[id].Clone(), nil
 }
 
 func (source cutSource) ReadLogs(_ context.Context, ids []sharding.GroupID, apply func(sharding.GroupID, [][]byte) error) error {
 	for _, id := range ids {
+		if id == decisionID && source.laterSnapshot != nil {
+			continue
+		}
 		for position := range source.lengths[id] {
 			if err := apply(id, source.logs[id][position:position+1]); err != nil {
 				return err
@@ -281,6 +290,20 @@ func (source cutSource) ReadLogs(_ context.Context, ids []sharding.GroupID, appl
 		}
 	}
 	return nil
+}
+
+func (source cutSource) ReplayEarlierLog(_ context.Context, id sharding.GroupID, open func(statestore.Store) error, apply func([][]byte) error) error {
+	return cmp.Or(open(source.snapshots[id].Clone()), apply(source.logs[id][:source.lengths[id]]))
+}
+
+// takeLaterSnapshot gives the decision group a second snapshot, at the end of its log.
+func (ledger *testLedger) takeLaterSnapshot() {
+	ledger.laterSnapshot = ledger.snapshots[decisionID].Clone()
+	machine := testutil.Must(machines.Open(decisionID, ledger.laterSnapshot, func(err error) { panic(err) }))
+	for _, command := range ledger.logs[decisionID] {
+		machine.Apply(command)
+	}
+	machine.Flush()
 }
 
 // ReadModel returns other weights for a version that is false in archivedVersions.

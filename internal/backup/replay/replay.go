@@ -47,6 +47,9 @@ type Source interface {
 	// ReadLogs passes to apply the commands that follow the snapshots of ids, each group's in order. Calls for different
 	// groups may be concurrent.
 	ReadLogs(ctx context.Context, ids []sharding.GroupID, apply func(id sharding.GroupID, commands [][]byte) error) error
+	// ReplayEarlierLog passes to open the group's snapshot before that of OpenSnapshot, and to apply the readable commands
+	// after it. It does nothing if there is none. It follows ReadLogs.
+	ReplayEarlierLog(ctx context.Context, id sharding.GroupID, open func(statestore.Store) error, apply func(commands [][]byte) error) error
 	// ReadModel returns nil if the archive has no readable copy of the version outside its snapshots and logs.
 	ReadModel(ctx context.Context, study string, version uint64) (weights, optimizerState []byte, err error)
 }
@@ -63,8 +66,8 @@ type group struct {
 	// references and queuePositions are set for a shard. queuePositions is by decision group, whose replays read it concurrently.
 	references     budget.References
 	queuePositions []atomic.Uint64
-	// recovery is set for a decision group.
-	recovery *decision.Recovery
+	// recovery is set for a decision group. earlierRecovery is set only by [Ledger.recoverEarlierDecisions].
+	recovery, earlierRecovery *decision.Recovery
 }
 
 // Ledger is every group's state at the end of its archived log.
@@ -108,7 +111,40 @@ func Replay(ctx context.Context, source Source, layout sharding.Layout, parallel
 			return nil, err
 		}
 	}
-	return ledger, nil
+	return ledger, ledger.visitGroups(ctx, ledger.decisionGroups, func(replayed *group) error { return ledger.recoverEarlierDecisions(ctx, replayed) })
+}
+
+// recoverEarlierDecisions replays a decision group again from its previous snapshot, if the newest one has discarded
+// decisions that a shard's archived log has not settled. Their holds would otherwise be charged in full. Only the
+// decisions are taken from that replay, and they are final, so it may end anywhere.
+func (ledger *Ledger) recoverEarlierDecisions(ctx context.Context, replayed *group) error {
+	if !slices.ContainsFunc(ledger.shards, func(shard *group) bool {
+		return len(shard.references.Holds) > 0 &&
+			!replayed.recovery.HasDecisionsFrom(shard.id.GetIndex(), shard.queuePositions[replayed.id.GetIndex()].Load())
+	}) {
+		return nil
+	}
+	earlier := &group{id: replayed.id}
+	err := ledger.source.ReplayEarlierLog(ctx, earlier.id, func(store statestore.Store) error {
+		earlier.store = store
+		return ledger.startReplay(earlier)
+	}, earlier.replayEntry)
+	replayed.earlierRecovery = earlier.recovery
+	return err
+}
+
+// startReplay opens the group's store.
+func (ledger *Ledger) startReplay(opened *group) error {
+	if err := opened.openMachine(); err != nil {
+		return err
+	}
+	if machine, isDecisionGroup := opened.machine.StateMachine.(*decision.Group); isDecisionGroup {
+		opened.recovery = machine.StartRecovery(func(shard uint32) uint64 {
+			return ledger.shards[shard].queuePositions[opened.id.GetIndex()].Load()
+		})
+	}
+	opened.publishQueuePositions()
+	return nil
 }
 
 func (ledger *Ledger) replayGroups(ctx context.Context, groups []*group) error {
@@ -116,16 +152,7 @@ func (ledger *Ledger) replayGroups(ctx context.Context, groups []*group) error {
 		if opened.store, err = ledger.source.OpenSnapshot(ctx, opened.id); err != nil {
 			return err
 		}
-		if err = opened.openMachine(); err != nil {
-			return err
-		}
-		if machine, isDecisionGroup := opened.machine.StateMachine.(*decision.Group); isDecisionGroup {
-			opened.recovery = machine.StartRecovery(func(shard uint32) uint64 {
-				return ledger.shards[shard].queuePositions[opened.id.GetIndex()].Load()
-			})
-		}
-		opened.publishQueuePositions()
-		return nil
+		return ledger.startReplay(opened)
 	}); err != nil {
 		return err
 	}
@@ -134,12 +161,14 @@ func (ledger *Ledger) replayGroups(ctx context.Context, groups []*group) error {
 	for _, opened := range groups {
 		ids, groupsByID[opened.id] = append(ids, opened.id), opened
 	}
-	return ledger.source.ReadLogs(ctx, ids, func(id sharding.GroupID, commands [][]byte) error {
-		return groupsByID[id].run(func(replayed *group) error {
-			replayed.applyEntry(commands)
-			return nil
-		})
-	})
+	return ledger.source.ReadLogs(ctx, ids, func(id sharding.GroupID, commands [][]byte) error { return groupsByID[id].replayEntry(commands) })
+}
+
+func (group *group) replayEntry(commands [][]byte) error {
+	if err := storage.CatchFailure(func() { group.applyEntry(commands) }); err != nil {
+		return fmt.Errorf("%s: %w", group.id, err)
+	}
+	return nil
 }
 
 func (group *group) applyEntry(commands [][]byte) {

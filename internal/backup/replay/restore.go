@@ -231,7 +231,11 @@ func (state *restoration) recoverDecisions(decisionGroup, shard *group) {
 		if id.GetDecisionGroup() != decisionGroup.id.GetIndex() {
 			continue
 		}
-		if found := decisionGroup.recovery.FindDecision(shardIndex, id.GetSequence()); found != nil {
+		found := decisionGroup.recovery.FindDecision(shardIndex, id.GetSequence())
+		if found == nil && decisionGroup.earlierRecovery != nil {
+			found = decisionGroup.earlierRecovery.FindDecision(shardIndex, id.GetSequence())
+		}
+		if found != nil {
 			state.decisions[shardIndex] = append(state.decisions[shardIndex], &statev1.RecoveredDecision{
 				DecisionGroup: id.GetDecisionGroup(), Sequence: id.GetSequence(),
 				CostUnits: found.CostUnits, UnchargedPatientSet: found.UnchargedPatientSet,

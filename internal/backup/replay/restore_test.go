@@ -78,6 +78,22 @@ func TestHoldEndsByWhicheverLogHasItsDecision(t *testing.T) {
 	}
 }
 
+func TestDecisionThatTheNewestSnapshotHasDiscardedSettlesItsHold(t *testing.T) {
+	const reservedUnits, chargedUnits = 9000, 4000
+	lost := newLedger(t)
+	direct := lost.openTransaction(reservedUnits)
+	lost.reserveBudget(direct)
+	reserved := lost.getCut()
+	lost.commitTransaction(direct, chargedUnits)
+	lost.settleHolds(0)
+	lost.settleHolds(1)
+	lost.takeLaterSnapshot()
+	restored, _ := lost.restore(lost.getCut().replaceEnd(shardIDs[1], reserved))
+	if units := restored.getUsedUnits(1, 0); units != chargedUnits+shareUnits {
+		t.Errorf("the patient has used %d units, expected %d and the share", units, chargedUnits)
+	}
+}
+
 // The lost ledger follows the archive's rules: a round's opening and holds are archived before its commit, and a shard's
 // unarchived holds cost at most the share. Each log is then cut anywhere after what those rules have archived.
 func TestRestoreCoversEveryCutThatTheWaitsAllow(t *testing.T) {

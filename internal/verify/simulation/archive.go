@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -66,6 +67,10 @@ func (simulation *Simulation) createArchive() {
 	simulation.repeatDuringFaults(6*time.Second, simulation.maintainLocation)
 }
 
+func (state *archiveState) findGroup(id sharding.GroupID) int {
+	return slices.Index(state.GroupIDs, id)
+}
+
 func (state *archiveState) stopOperations() {
 	for _, stop := range state.operationStops {
 		stop()
@@ -94,8 +99,6 @@ type Restore struct {
 	*replay.Result
 	// CommandCounts has, for each group, how many of its committed commands the archive had.
 	CommandCounts []int
-	// SnapshotCommandCounts has how many of those were in the snapshot from which the replay started.
-	SnapshotCommandCounts []int
 	// MaxUnarchivedBillionths is the highest share that has been configured.
 	MaxUnarchivedBillionths uint64
 }
@@ -129,9 +132,9 @@ func (simulation *Simulation) replayArchive(ctx context.Context) (*Restore, erro
 	if namesByGroup, err := state.stored.ListSnapshots(ctx); err != nil || len(namesByGroup) < len(state.GroupIDs) {
 		return nil, err
 	}
-	source := &checkedSource{simulation: simulation, commandCounts: make([]int, len(state.GroupIDs)), snapshotCommandCounts: make([]int, len(state.GroupIDs))}
+	source := &checkedSource{simulation: simulation, commandCounts: make([]int, len(state.GroupIDs))}
 	var err error
-	if source.ArchiveSource, err = replay.NewArchiveSource(ctx, state.stored, nil, source.loadSnapshot); err != nil {
+	if source.ArchiveSource, err = replay.NewArchiveSource(ctx, state.stored, nil, replay.LoadInMemory); err != nil {
 		return nil, err
 	}
 	ledger, err := replay.Replay(ctx, source, state.Layout, 1)
@@ -140,42 +143,79 @@ func (simulation *Simulation) replayArchive(ctx context.Context) (*Restore, erro
 		return nil, fmt.Errorf("the restore of an intact archive has failed: %w", err)
 	}
 	result, err := ledger.Restore(ctx, replay.Plan{RestoreID: "restored", UnarchivedBillionths: coverage.UnarchivedBillionths, Secret: make([]byte, 32)})
-	return &Restore{result, source.commandCounts, source.snapshotCommandCounts, state.maxBillionths}, err
+	return &Restore{result, source.commandCounts, state.maxBillionths}, err
 }
 
 // checkedSource removes the checker's additions from snapshots and logs, and requires them to be a prefix of the history.
 type checkedSource struct {
 	*replay.ArchiveSource
 	simulation    *Simulation
-	commandCounts, snapshotCommandCounts []int
+	commandCounts []int
 }
 
-func (source *checkedSource) loadSnapshot(snapshot replay.Snapshot) (statestore.Store, error) {
-	store, err := replay.LoadInMemory(snapshot)
-	if err != nil {
-		return nil, err
+// takeCommandCount removes the checker's key from a snapshot.
+func takeCommandCount(store statestore.Store) int {
+	count, found := store.Get(countKey)
+	if store.Delete(countKey); !found {
+		return 0
 	}
-	index := slices.Index(source.simulation.archive.GroupIDs, sharding.GroupID(snapshot.Group.GroupId))
-	source.commandCounts[index] = 0
-	if count, found := store.Get(countKey); found {
-		source.commandCounts[index] = int(binary.BigEndian.Uint64(count))
-		store.Delete(countKey)
+	return int(binary.BigEndian.Uint64(count))
+}
+
+func (source *checkedSource) OpenSnapshot(ctx context.Context, id sharding.GroupID) (statestore.Store, error) {
+	store, err := source.ArchiveSource.OpenSnapshot(ctx, id)
+	if err == nil {
+		source.commandCounts[source.simulation.archive.findGroup(id)] = takeCommandCount(store)
 	}
-	source.snapshotCommandCounts[index] = source.commandCounts[index]
-	return store, nil
+	return store, err
 }
 
 func (source *checkedSource) ReadLogs(ctx context.Context, ids []sharding.GroupID, apply func(sharding.GroupID, [][]byte) error) error {
 	return source.ArchiveSource.ReadLogs(ctx, ids, func(id sharding.GroupID, commands [][]byte) error {
-		index := slices.Index(source.simulation.archive.GroupIDs, id)
-		history, replayed := source.simulation.groups[index].checker.history, make([][]byte, len(commands))
-		for position, command := range commands {
-			count := source.commandCounts[index]
-			if proposalID := binary.BigEndian.Uint64(command); count == len(history) || history[count].id != proposalID {
-				return fmt.Errorf("the archive has proposal %d as command %d of group %d, and the history has not", proposalID, count+1, index)
-			}
-			source.commandCounts[index], replayed[position] = count+1, command[proposalIDBytes:]
-		}
-		return apply(id, replayed)
+		replayed, err := source.checkCommands(id, commands, &source.commandCounts[source.simulation.archive.findGroup(id)])
+		return cmp.Or(err, apply(id, replayed))
 	})
+}
+
+func (source *checkedSource) ReplayEarlierLog(ctx context.Context, id sharding.GroupID, open func(statestore.Store) error, apply func([][]byte) error) error {
+	commandCount := 0
+	return source.ArchiveSource.ReplayEarlierLog(ctx, id, func(store statestore.Store) error {
+		commandCount = takeCommandCount(store)
+		source.simulation.IncrementCounter("restore/earlier_snapshot")
+		return open(store)
+	}, func(commands [][]byte) error {
+		replayed, err := source.checkCommands(id, commands, &commandCount)
+		return cmp.Or(err, apply(replayed))
+	})
+}
+
+// checkCommands requires that commands follow the first commandCount of the history, and returns them without their IDs.
+func (source *checkedSource) checkCommands(id sharding.GroupID, commands [][]byte, commandCount *int) (replayed [][]byte, err error) {
+	history := source.simulation.groups[source.simulation.archive.findGroup(id)].checker.history
+	for _, command := range commands {
+		if proposalID := binary.BigEndian.Uint64(command); *commandCount == len(history) || history[*commandCount].id != proposalID {
+			return nil, fmt.Errorf("the archive has proposal %d as command %d of %s, and the history has not", proposalID, *commandCount+1, id)
+		}
+		*commandCount, replayed = *commandCount+1, append(replayed, command[proposalIDBytes:])
+	}
+	return replayed, nil
+}
+
+// IsOnlyInSnapshot reports whether an archived command, whose position counts from 1, is missing from the logs that follow
+// the group's two newest snapshots.
+func (simulation *Simulation) IsOnlyInSnapshot(groupID uint32, position int) bool {
+	state, ctx := simulation.archive, context.Background()
+	id := uint32(state.GroupIDs[groupID])
+	names := slices.CompactFunc(testutil.Must(state.stored.ListSnapshots(ctx))[id], func(first, second archive.SnapshotName) bool { return first.Index == second.Index })
+	isInLog := false
+	for _, name := range names[:min(2, len(names))] {
+		// The log after the previous snapshot may have a hole.
+		_, _ = state.stored.ReplayLog(ctx, map[uint32]uint64{id: name.Index}, func(_ uint32, entry archive.Entry) error {
+			isInLog = isInLog || slices.ContainsFunc(entry.Commands, func(command []byte) bool {
+				return binary.BigEndian.Uint64(command) == simulation.groups[groupID].checker.history[position-1].id
+			})
+			return nil
+		})
+	}
+	return !isInLog
 }

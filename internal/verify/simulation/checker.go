@@ -134,8 +134,8 @@ type hiddenCountStore struct{ statestore.Store }
 
 func (store hiddenCountStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	store.Store.Scan(start, end, func(key, value []byte) bool {
-return bytes.Equal(key, countKey) || string(key) == replica.ArchiveMarkKey || visit(key, value)
-})
+		return bytes.Equal(key, countKey) || string(key) == replica.ArchiveMarkKey || visit(key, value)
+	})
 }
 
 func (checker *checker) openMachine(store statestore.Store) (statestore.StateMachine, error) {

@@ -22,6 +22,8 @@ type Recovery struct {
 	readCursor func(shard uint32) uint64
 	// confirmed has, for each shard, the discarded decisions from that position on.
 	confirmed [patient.MaxShardCount]shardQueue
+	// firstCursors has, for each shard, the position before which the snapshot had discarded the decisions.
+	firstCursors [patient.MaxShardCount]uint64
 	// deletedByStudy is in order of deletion. Only its first element can have weights.
 	deletedByStudy map[string][]deletedModel
 }
@@ -38,6 +40,7 @@ func (group *Group) StartRecovery(readCursor func(shard uint32) uint64) *Recover
 	group.recovery = &Recovery{group: group, readCursor: readCursor, deletedByStudy: map[string][]deletedModel{}}
 	for shard := range group.queues {
 		group.recovery.confirmed[shard].cursor = group.queues[shard].cursor
+		group.recovery.firstCursors[shard] = group.queues[shard].cursor
 	}
 	return group.recovery
 }
@@ -75,6 +78,12 @@ func (recovery *Recovery) keepModel(study *statev1.StudyRecord, model *statev1.M
 // RestoreGroup command.
 func (recovery *Recovery) FindDecision(shard uint32, sequence uint64) *statev1.ShardDecision {
 	return cmp.Or(recovery.confirmed[shard].decisionsBySequence[sequence], recovery.group.queues[shard].decisionsBySequence[sequence])
+}
+
+// HasDecisionsFrom reports whether the replay has seen every decision from position on in the shard's queue. If not, the
+// group's snapshot was taken after the shard had confirmed more than its archived log has.
+func (recovery *Recovery) HasDecisionsFrom(shard uint32, position uint64) bool {
+	return recovery.firstCursors[shard] <= position
 }
 
 // GetNextSequence returns the lowest sequence number that the replayed log has not used.

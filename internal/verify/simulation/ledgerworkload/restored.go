@@ -76,12 +76,23 @@ func (restored *restoredLedger) findRemainingUnits(enrolled *patientAccount) (un
 }
 
 // checkExcess requires that the restore has charged an unmerged patient at most the true spend, the share, and each hold
-// of which the archive has neither the decision nor the end.
+// of which the archive has neither the end nor the decision. A snapshot lacks a decision that the shard had confirmed.
 func (restored *restoredLedger) checkExcess() error {
+	if restored.compareExcess(func(*hold) bool { return false }) == nil {
+		return nil
+	}
+	// This reads the archive again for each hold, so it comes second.
+	restored.run.IncrementCounter("restore/decision_only_in_snapshot")
+	return restored.compareExcess(func(held *hold) bool {
+		return held.endPosition != 0 && restored.run.IsOnlyInSnapshot(shardCount+held.opened.group, held.decisionPosition)
+	})
+}
+
+func (restored *restoredLedger) compareExcess(isDiscarded func(*hold) bool) error {
 	counts, excessUnits := restored.restore.CommandCounts, map[*patientAccount]uint64{}
 	isArchived := func(position int, groupID uint32) bool { return position != 0 && position <= counts[groupID] }
 	for _, held := range restored.account.holds {
-		if !isArchived(held.endPosition, held.shard) && !isArchived(held.decisionPosition, shardCount+held.opened.group) {
+		if !isArchived(held.endPosition, held.shard) && (!isArchived(held.decisionPosition, shardCount+held.opened.group) || isDiscarded(held)) {
 			for _, enrolled := range held.patients {
 				excessUnits[enrolled] += held.opened.reservedUnits[enrolled.policyID] - held.opened.chargedUnits[enrolled]
 			}

@@ -55,7 +55,7 @@ test-packages:
 
 # A simulation runs in one goroutine, so the race detector would only slow it.
 test-simulation:
-	GOGC=400 $(GO) test -count=1 -timeout 5m ./internal/verify/simulation
+	GOGC=400 $(GO) test -count=1 -timeout 8m ./internal/verify/simulation
 
 test-portable:
 	GOEXPERIMENT=nosimd $(GO) test -count=1 $(KERNEL_PACKAGES)
@@ -63,7 +63,7 @@ test-portable:
 # Runs SEEDS seeds of each simulation workload that matches WORKLOAD, in JOBS processes.
 FIRST_SEED ?= 1
 SEEDS ?= 1000
-WORKLOAD ?= Ledger|Merges|Replication
+WORKLOAD ?= Archive|Ledger|Merges|Replication
 simulate:
 	CGO_ENABLED=0 $(GO) test -c -o bin/simulation.test ./internal/verify/simulation
 	internal/verify/simulation/run-seeds bin/simulation.test '$(WORKLOAD)' $(FIRST_SEED) $(SEEDS) $(JOBS)

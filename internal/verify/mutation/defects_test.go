@@ -14,11 +14,15 @@ const (
 	recoveryPath = "replication/replica/recovery.go"
 	receiverPath = "replication/replica/receiver.go"
 
+	gatePath   = "archive/gate.go"
+	rulesPath  = "ledger/archiver/rules.go"
 	decidePath = "ledger/state/decision/decide.go"
 )
 
 var (
-	ledgerChecks = []check{ledgerSimulation}
+	ledgerChecks   = []check{ledgerSimulation}
+	archiveChecks  = []check{archiveSimulation}
+	disasterChecks = []check{disasterTest}
 	// Some of these defects need a schedule that a short simulation does not draw.
 	replicationChecks = []check{replicationSimulation, replicaTests}
 )
@@ -184,4 +188,34 @@ var defects = []defect{
 		"\treplica.proposals.add(proposal{kind: proposalEmpty",
 		"if change != nil { change.done(nil); return }\nreplica.proposals.add(proposal{kind: proposalEmpty",
 	}, replicationChecks},
+	{"archive_checks_fence_before_write", "archive/segment.go", []string{
+		"	if err := location.Store.PutObject(ctx, segment.objectName", "checkErr := location.CheckWritable(ctx, epoch, locationID)\nif err := location.Store.PutObject(ctx, segment.objectName",
+		"return location.CheckWritable(ctx, epoch, locationID)", "return checkErr",
+	}, archiveChecks},
+	{"archive_ignores_fence", "archive/control.go", []string{"case slices.Contains(names, fencePrefix+formatEpoch(epoch)):", "case false:"}, archiveChecks},
+	{"archive_counts_failed_write", "archive/writer.go", []string{"failed, writer.hasLastFailed = append(failed, write), true", "counted = append(counted, write)"}, archiveChecks},
+	{"archive_forgets_unarchived_costs", gatePath, []string{"	gate.sealed.addCosts(gate.open.lastIndex, gate.open.units)\n", ""}, archiveChecks},
+	{"archive_ignores_inherited_costs", gatePath, []string{"max(gate.inheritedIndex, barrierIndex)", "barrierIndex"}, archiveChecks},
+	{"archive_admits_unarchived_patient", gatePath, []string{"max(gate.inheritedIndex, barrierIndex)", "gate.inheritedIndex"}, archiveChecks},
+	{"archive_ignores_dropped_entries", gatePath, []string{"gate.startIndex, gate.writtenIndex = appliedIndex, appliedIndex", "gate.writtenIndex = appliedIndex"}, archiveChecks},
+	{"archive_raises_share_early", gatePath, []string{"= min(gate.billionths, billionths), false", "= billionths, false"}, archiveChecks},
+	{"archive_omits_wait_of_withdrawal", rulesPath, []string{
+		`"migrate_prior_spend"`, `"migrate_prior_spend", "withdraw_consent"`, `{"withdraw_consent", "withdraw_patients"`, `{"withdraw_patients"`,
+	}, archiveChecks},
+	{"archive_omits_wait_of_attempt", rulesPath, []string{`"advance_clock", `, `"advance_clock", "open_attempt", `}, archiveChecks},
+	{"archive_omits_wait_of_index", rulesPath, []string{`"resolve", "get_enrollment"`, `"get_enrollment"`}, archiveChecks},
+	{"archive_omits_bound_of_admissions", rulesPath, []string{"return costUnits, false", "return costUnits, false\n} else if true {\nreturn costUnits, false"}, archiveChecks},
+	{"archive_prunes_needed_segment", "archive/prune.go", []string{"run.GetLastIndex() > oldestIndexes", "run.PreviousIndex > 20+oldestIndexes"}, archiveChecks},
+	{"archive_answers_before_write", "ledger/archiver/calls.go", []string{
+		"mustWait := !group.gate.IsArchived(index) &&", "mustWait := index > group.gate.GetRestorableIndex()+1000 &&",
+	}, disasterChecks},
+	{"restore_omits_share", "backup/replay/restore.go", []string{"UnarchivedBillionths: state.plan.UnarchivedBillionths", "UnarchivedBillionths: 0"}, archiveChecks},
+	{"restore_doubles_share", "backup/prepare.go", []string{"coverage.UnarchivedBillionths", "2 * coverage.UnarchivedBillionths"}, disasterChecks},
+	{"restore_releases_open_holds", "ledger/state/budget/restorecommand.go", []string{", CostUnits: held.record.CostUnits}", "}"}, archiveChecks},
+	{"restore_ignores_earlier_snapshot", "backup/replay/replay.go", []string{"replayed.earlierRecovery = earlier.recovery", "_ = earlier.recovery"}, archiveChecks},
+	{"restore_reuses_version", "ledger/state/decision/restore.go", []string{"if undecided != nil {", "if false {"}, archiveChecks},
+	{"restore_leaves_sequence_behind_shards", "backup/replay/restore.go", []string{
+		"state.firstSequences[index] = slices.Compact(command.ChargingStudies), command.FirstSequence", "state.firstSequences[index] = slices.Compact(command.ChargingStudies), command.FirstSequence+1",
+	}, archiveChecks},
+	{"restore_serves_placeholder", "ledger/state/decision/restore.go", []string{"isLost := !group.isBlobComplete(model.Weights)", "isLost := false"}, disasterChecks},
 }

@@ -45,6 +45,8 @@ var (
 		"-seeds=99")
 	mergeSimulation = newTestCheck(
 		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
+	archiveSimulation = newTestCheck(
+		"the archive simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestArchive", "-seeds=99")
 	replicaTests = newTestCheck("a replica test", "../../replication/replica", `--- FAIL: \w+`, "-test.run=^Test", "-test.failfast")
 	shardTests   = newTestCheck("a shard test", "../../ledger/state/budget", `--- FAIL: \w+`, "-test.run=^TestLaterCommands")
 	trusteeTests = newTestCheck("a trustee test", "../../training/trustee", `--- FAIL: \w+`, "-test.run=^TestTrusteeReveals")
@@ -61,6 +63,15 @@ var reconciliation = check{
 	[]string{"-test.run=^TestAllowanceAndReconciliationOnCluster$", "-sibling-binary"},
 	regexp.MustCompile(`the ledger contradicts the accounts for \d+ patients`),
 }
+
+func newDisasterCheck(scenario string, momentCount int) check {
+	return check{
+		"the disaster test", [][]string{{"test", "-c", "-vet=off", "../disaster"}, {"build", "../../../cmd/pomona"}},
+		[]string{"-test.run=/^" + scenario + "$", fmt.Sprint("-moments=", momentCount), "-sibling-binary"}, regexp.MustCompile(`violation: .*`),
+	}
+}
+
+var disasterTest = newDisasterCheck("directory", 5)
 
 // writeOverlay returns the path of an overlay file that applies the defect.
 func (defect defect) writeOverlay(t *testing.T) string {
@@ -125,6 +136,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 		t.Parallel()
 		for _, check := range []check{
 			benchmarkRun, reconciliation, trusteeTests, replicaTests, replicationSimulation, ledgerSimulation, mergeSimulation,
+			archiveSimulation, disasterTest,
 		} {
 			if violation := check.findViolation(t, ""); violation != "" {
 				t.Errorf("%s fails without a defect: %s", check.name, violation)

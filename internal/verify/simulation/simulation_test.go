@@ -165,7 +165,7 @@ func TestMergesKeepOneAllowanceUnderFaults(t *testing.T) {
 		prior_spend/acknowledged prior_spend/forwarded prior_spend/absorbed prior_spend/corrected`)
 }
 
-func TestArchiveRestoresTheLedgerUnderFaults(t *testing.T) {
+func TestArchiveRestoresEveryGroupUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeArchiveConfig, `
 		fault/location_hangs fault/location_refuses archive/backfilled archive/cost_counted archive/cost_waited archive/entries_dropped
 		archive/pruned archive/result_expired archive/result_released archive/snapshot_bridges_hole

@@ -11,7 +11,8 @@ unit. Each was one case of a kind, so we listed every place of that kind first.
 | An agent's approvals | `._STUDY.approval` failed the listing | The pattern of a study's name |
 | `pomona init` | Refused a new volume for its `lost+found` | Refuses only a deployment's entries |
 | `ledger init` as root; restricting a data directory | Changed the owner or mode of `lost+found` and `.snapshot` | Only names of portable characters |
-| Raft segments, Pebble, an account's temporary files | Already matched their own names | The same |
+| Pebble | We assumed that it matched its own names. A model tester's [`@SynoEAStream` files](bugs/sidecar-file-stops-ledger-node.md) stopped every node. | Sees only names of portable characters |
+| Raft segments, an account's temporary files | Already matched their own names | The same |
 
 A list of foreign names was the other option. It has no end (`NAME:Zone.Identifier`, `NAME@SynoEAStream`, `aquota.user`), so
 `config.ListNames` and `ListObjects` require the pattern of the caller's own names. The fourth row cannot, because Pebble chooses its names.

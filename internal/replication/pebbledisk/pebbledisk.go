@@ -43,6 +43,7 @@ type Disk struct {
 // continue after any of them, so the goroutine that met one, and any call
 // that depends on it, blocks until the process exits.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal func(error)) (*Disk, error) {
+	fileSystem = listingFileSystem{fileSystem}
 	events := eventLogger{logger: logger, reportFatal: reportFatal}
 	cache := newBlockCache()
 	defer cache.Unref()

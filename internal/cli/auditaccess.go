@@ -88,7 +88,7 @@ func newAccessLine(record *pomonav1.AccessRecord) (audit.AccessLine, error) {
 func formatAccessLine(result audit.AccessLine) string {
 	// A transaction that was opened before the access log existed has only an EndActor.
 	actor, patientCount := cmp.Or(result.Actor, "unknown"), formatCount(len(result.PatientIndexes), "patient")
-	line := fmt.Sprintf("%s  %-18s  %s  %s", result.Time, result.Kind, actor, patientCount)
+	line := fmt.Sprintf("%s  %-22s  %s  %s", result.Time, result.Kind, actor, patientCount)
 	if result.Hospital != "" {
 		line += " for " + result.Hospital
 	}

@@ -83,3 +83,18 @@ func TestRedactTokensKeepsPathsOfATokensLength(t *testing.T) {
 		}
 	}
 }
+
+func TestPrintedEntryParsesToTheSameUnits(t *testing.T) {
+	for _, text := range []string{"0", "0.1", "0.65", "3.5", "120", "0.001"} {
+		if printed := renyiValue(testutil.Must(parseEntryValue(text))).formatAsEntry(); printed != text {
+			t.Errorf("%s is printed as %s", text, printed)
+		}
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		value := float64(rapid.Uint64Range(0, 1<<60).Draw(t, "numerator")) / (1 << 60) * rapid.Float64Range(0, 1000).Draw(t, "scale")
+		units := testutil.Must(parseEntryValue(strconv.FormatFloat(value, 'g', -1, 64)))
+		if printed := renyiValue(units).formatAsEntry(); testutil.Must(parseEntryValue(printed)) != units {
+			t.Fatalf("%d units are printed as %s, which parses to other units", units, printed)
+		}
+	})
+}

@@ -60,15 +60,37 @@ func (person personPriorSpend) printText(writer io.Writer) {
 	for _, entry := range person.Entries {
 		fmt.Fprintf(writer, "  %s\t%s%s\n", entry.ID, entry.Value.formatAsEntry(), entry.formatNotes())
 	}
-	fmt.Fprintf(writer, "  total\t%s\n", person.Total.formatAsEntry())
+	fmt.Fprintf(writer, "  total\t%s\n", person.Total.formatAsTotal())
 	if person.IsMergePending {
 		fmt.Fprintln(writer, "The person's merge is unfinished, so entries may be missing.")
 	}
 }
 
-// formatAsEntry omits the last digits, which an import's rounding affects, so that a value reads as it was written.
+// formatAsEntry returns a short text that an import reads as units, so that a correction to the printed value
+// changes nothing. Units from the API may have no such text, and then get the exact one.
 func (units renyiValue) formatAsEntry() string {
+	// An import rounds up, so the value that it read is at most units.
+	value := accounting.RoundDownToRDP(uint64(units))
+	for digitCount := 12; digitCount <= 17; digitCount++ {
+		text := strconv.FormatFloat(value, 'g', digitCount, 64)
+		if parsed, err := parseEntryValue(text); err == nil && parsed == uint64(units) {
+			return text
+		}
+	}
+	return string(units.formatExactly())
+}
+
+// formatAsTotal omits the last digits, in which the rounding of several entries adds up.
+func (units renyiValue) formatAsTotal() string {
 	return strconv.FormatFloat(float64(units)/accounting.UnitsPerRDP, 'g', 12, 64)
+}
+
+func parseEntryValue(text string) (units uint64, err error) {
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		return 0, err
+	}
+	return accounting.RoundUpToUnits(value)
 }
 
 func (entry priorSpendEntry) formatNotes() (text string) {
@@ -132,8 +154,8 @@ func (app *application) newPriorSpendCorrectCommand() *cobra.Command {
 PATIENT is as for 'pomona patients prior-spend show', which prints the IDs. The correction is recorded in the
 access log, and confirms that the person's other entries are separate spends.
 
-A lower value returns allowance to the person. An import that repeats the replaced value is then a conflict,
-and changes nothing. Any other higher value raises the entry again.`,
+A lower value returns allowance to the person. An import that repeats the replaced value then changes
+nothing, and says so. Any other higher value raises the entry again.`,
 		Example: `  pomona patients prior-spend correct "$TOKEN" hospital:north:16777218 0.35
   pomona patients prior-spend correct 16777218 version-1:16777218 0`,
 		Args: requireArguments("PATIENT", "ENTRY", "VALUE"),
@@ -143,11 +165,7 @@ and changes nothing. Any other higher value raises the entry again.`,
 				return err
 			}
 			request := &pomonav1.CorrectPriorSpendRequest{Patient: reference, EntryId: arguments[1]}
-			value, err := strconv.ParseFloat(arguments[2], 64)
-			if err == nil {
-				request.Units, err = accounting.RoundUpToUnits(value)
-			}
-			if err != nil {
+			if request.Units, err = parseEntryValue(arguments[2]); err != nil {
 				return newUsageError("argument VALUE is not a number of at least 0, expected one such as 0.35")
 			}
 			response, err := session.CorrectPriorSpend(ctx, request)

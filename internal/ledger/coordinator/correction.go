@@ -19,6 +19,15 @@ func (protocol *Protocol) GetPriorSpend(ctx context.Context, reference *statev1.
 	})
 }
 
+// RecordPriorSpendRead writes the access record of a [Protocol.GetPriorSpend] by caller.
+func (protocol *Protocol) RecordPriorSpendRead(ctx context.Context, reference *statev1.ShardPatient, caller *statev1.Caller) error {
+	_, err := protocol.callKeptToken(ctx, reference, func(token *statev1.ShardPatient) router.Call {
+		read := &statev1.RecordStatementRead{Person: token, Caller: caller}
+		return router.Call{Request: &statev1.ShardCommand{Operation: &statev1.ShardCommand_RecordStatementRead{RecordStatementRead: read}}}
+	})
+	return err
+}
+
 // CorrectPriorSpend applies correction to the person who has the token that it names, and returns the resulting entries.
 func (protocol *Protocol) CorrectPriorSpend(ctx context.Context, correction *statev1.CorrectPriorSpend) (*pomonav1.PersonPriorSpend, error) {
 	return protocol.callKeptToken(ctx, correction.Patient, func(token *statev1.ShardPatient) router.Call {

@@ -63,6 +63,10 @@ func (service *Service) GetPriorSpend(ctx context.Context, request *pomonav1.Get
 	if err = cmp.Or(err, service.checkEntryVersion()); err != nil {
 		return nil, err
 	}
+	// Entries name the person's hospitals and studies, so like a statement they are not returned without an access record.
+	if err := service.coordinator.RecordPriorSpendRead(ctx, reference, describeCaller(ctx)); err != nil {
+		return nil, err
+	}
 	person, err := service.coordinator.GetPriorSpend(ctx, reference)
 	return &pomonav1.GetPriorSpendResponse{PriorSpend: person}, err
 }

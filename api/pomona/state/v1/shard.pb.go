@@ -1051,10 +1051,12 @@ func (x *Caller) GetTimeUnixNs() int64 {
 
 // RecordStatementRead adds an access record, and changes nothing else.
 type RecordStatementRead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
-	TokenDigest   []byte                 `protobuf:"bytes,2,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
-	Caller        *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Hospital    string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	TokenDigest []byte                 `protobuf:"bytes,2,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	Caller      *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	// From cluster version 4, names a kept or unmerged token in place of token_digest.
+	Person        *ShardPatient `protobuf:"bytes,4,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1108,13 @@ func (x *RecordStatementRead) GetTokenDigest() []byte {
 func (x *RecordStatementRead) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *RecordStatementRead) GetPerson() *ShardPatient {
+	if x != nil {
+		return x.Person
 	}
 	return nil
 }
@@ -4080,11 +4089,12 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x06Caller\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12 \n" +
 	"\ftime_unix_ns\x18\x02 \x01(\x03R\n" +
-	"timeUnixNs\"\x85\x01\n" +
+	"timeUnixNs\"\xbc\x01\n" +
 	"\x13RecordStatementRead\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12/\n" +
-	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"\x97\x01\n" +
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x125\n" +
+	"\x06person\x18\x04 \x01(\v2\x1d.pomona.state.v1.ShardPatientR\x06person\"\x97\x01\n" +
 	"\x11ListAccessRecords\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12(\n" +
 	"\rpatient_index\x18\x02 \x01(\rH\x00R\fpatientIndex\x88\x01\x01\x12.\n" +
@@ -4460,44 +4470,45 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	6,  // 40: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
 	6,  // 41: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
 	6,  // 42: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	9,  // 43: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	12, // 44: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	63, // 45: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	17, // 46: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	64, // 47: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	24, // 48: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	44, // 49: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	37, // 50: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	29, // 51: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	40, // 52: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	24, // 53: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	9,  // 54: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	63, // 55: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	21, // 56: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	25, // 57: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	29, // 58: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	41, // 59: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	37, // 60: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	40, // 61: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	38, // 62: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
-	44, // 63: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	30, // 64: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
-	0,  // 65: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
-	31, // 66: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
-	32, // 67: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
-	6,  // 68: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
-	38, // 69: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	37, // 70: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	44, // 71: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	6,  // 72: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	40, // 73: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	29, // 74: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
-	6,  // 75: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	32, // 43: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
+	9,  // 44: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	12, // 45: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	63, // 46: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	17, // 47: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	64, // 48: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	24, // 49: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	44, // 50: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	37, // 51: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	29, // 52: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	40, // 53: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	24, // 54: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	9,  // 55: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	63, // 56: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	21, // 57: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	25, // 58: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	29, // 59: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	41, // 60: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	37, // 61: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	40, // 62: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	38, // 63: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	44, // 64: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	30, // 65: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
+	0,  // 66: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
+	31, // 67: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
+	32, // 68: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
+	6,  // 69: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	38, // 70: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	37, // 71: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	44, // 72: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	6,  // 73: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	40, // 74: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	29, // 75: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
+	6,  // 76: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }

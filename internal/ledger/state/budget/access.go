@@ -43,9 +43,12 @@ func (shard *Shard) recordAccess(caller *statev1.Caller, record *pomonav1.Access
 }
 
 func (shard *Shard) recordStatementRead(command *statev1.RecordStatementRead) *statev1.ShardResult {
-	index, rejection := shard.findOnePatient(command.TokenDigest, command.Hospital)
-	if rejection != nil {
-		return rejection
+	index, answer := shard.findOnePatient(command.TokenDigest, command.Hospital)
+	if command.Person != nil {
+		index, answer = shard.findPerson(command.Person)
+	}
+	if answer != nil {
+		return answer
 	}
 	record := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_STATEMENT_READ}
 	shard.recordAccess(command.Caller, record, index)

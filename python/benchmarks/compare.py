@@ -94,7 +94,7 @@ def time_rounds(
             "clip_norm": 1,
             "allow_noisy_rounds": True,
         }
-        settings |= {"join_timeout": "10m", "upload_timeout": "1h", "max_cohort_size": len(tokens)}
+        settings |= {"join_timeout": "10m", "upload_timeout": "1h", "max_cohort_size": len(tokens) + HOSPITAL_COUNT}
         cluster.create_study(
             "comparison", get_trainable_parameters(model), {**settings, "optimizer.learning_rate": 1e-6}
         )

@@ -5,7 +5,7 @@ The tracer, the allowlist, the clipping and the restoration of state stay.
 
 ## Problem
 
-At commit 54517a6, the README had 18 known issues of the Python package, many of them silently wrong. About half of the last fixes had
+At commit 54517a6, the README had 17 known issues of the Python package, many of them silently wrong. About half of the last fixes had
 caused a regression. Model testers then found three more: a sorted pandas column trained withdrawn patients' rows, class weights canceled,
 and a Cox loss was charged for pure noise.
 
@@ -78,6 +78,21 @@ pads 4,500 rows by about 3,000, nearly all for the 90 patients who have 8 to 16 
 Elementwise operations still run on all 32 slots, which is why a recurrent model gains least. Running the wide prefix of a program on fewer slots
 would recover that. We did not build it: it needs a new argument for why no patient is in a scalar remainder loop, and the padding is a fixed cost, which
 a hospital of usual size does not notice.
+
+`compare.py` with the dense model and a real agent gave these medians of 7 rounds, in CPU seconds. Both versions ran at once, three times, on a machine with
+a load average above 100 on 32 cores.
+
+| Rows for each patient | Version 3 | Now | Ratios |
+| --- | --- | --- | --- |
+| 1 | 0.276, 0.273, 0.257 | 0.244, 0.231, 0.253 | 0.88, 0.85, 0.98 |
+| Geometric, mean 3 | 0.799, 0.839, 0.798 | 0.932, 0.894, 0.862 | 1.17, 1.07, 1.08 |
+
+Without an agent, at a mean of 3 rows and 1,500 patients, the other models' ratios were 0.9 for `cnn`, 1.1 for `transformer`, 1.2 for `cnn2d`, 1.4 for `mlp` and
+`lstm`, and 1.5 for `embedding`. With 15,000 patients, `dense`, `mlp` and `lstm` had 1.02, 0.93 and 1.01. The checks before joining take longer, up to
+10 s instead of 3 s, because each row count has its own check of rounding.
+
+With 200,000 patients of 2 rows on average and a small network, a training round took 3 to 4 s on one core, and an evaluation 7 s. Loading and checking took 4 s for a
+`TensorDataset`, 8 s for `train_study`, and 19 s for a dataset that is read item by item.
 
 ## What no design can fix
 

@@ -164,7 +164,7 @@ func TestBackupLeadsToTheArchiveOrReplacesIt(t *testing.T) {
 	testutil.RequireErrorText(t, err, "pass --lost-location")
 	report := testutil.Must(cluster.prepareRestore(append(repositoryFlags, "--lost-location", cluster.GetArchivePath(),
 		"--unrecorded-share=0.5", "--unrecorded-patients=0", "--unrecorded-rounds=0")...))
-	testutil.RequireErrorText(t, cluster.applyRestore(cluster.LedgerNodes[0], repositoryFlags...), "expected it to include one of")
+	testutil.RequireErrorText(t, cluster.applyRestore(cluster.LedgerNodes[0], repositoryFlags...), "expected it to include a location that has the restore")
 	restored := cluster.openOtherSite(report.Locations...)
 	restored.restoreNodes(restored.LedgerNodes)
 	restored.withdrawConsent(tokens[2])

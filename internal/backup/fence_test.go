@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,14 +39,19 @@ func (cluster *fixture) runUnsupervised() (commands []*exec.Cmd) {
 
 // exhaustPatients charges the spender's patients until they are denied, and fails if two ledgers together have charged
 // more than allowanceUnits.
-func (cluster *fixture) exhaustPatients(spender *spender, allowanceUnits uint64) {
-	t, oldCount := cluster.t, spender.chargedCount
-	for spender.chargeOnce(t.Context(), cluster.hospital) {
+func (cluster *fixture) exhaustPatients(small *spender, allowanceUnits uint64) {
+	t, oldCount := cluster.t, small.chargedCount
+	// One transaction takes most of what remains, and small ones the rest.
+	largeRDP := float64(cluster.getBudget(small.tokens[0]).RemainingUnits/unitsPerRDP) - 3
+	large := &spender{tokens: small.tokens, noiseMultiplier: 1 / math.Sqrt(max(2, largeRDP))}
+	large.chargeOnce(t.Context(), cluster.hospital)
+	for small.chargeOnce(t.Context(), cluster.hospital) {
 	}
-	remainingUnits := cluster.getBudget(spender.tokens[0]).RemainingUnits
-	t.Logf("the old ledger charged %d transactions, and the restored one %d", oldCount, spender.chargedCount-oldCount)
-	if units := spender.chargedCount * spender.getCostUnits(); units > allowanceUnits || remainingUnits > 2*spender.getCostUnits() {
-		t.Errorf("the ledgers have charged %d units and %d remain, expected all of at most %d", units, remainingUnits, allowanceUnits)
+	remainingUnits := cluster.getBudget(small.tokens[0]).RemainingUnits
+	units := small.chargedCount*small.getCostUnits() + large.chargedCount*large.getCostUnits()
+	t.Logf("the old ledger charged %d transactions, and both ledgers %d units", oldCount, units)
+	if units > allowanceUnits || remainingUnits > 2*small.getCostUnits() || oldCount == 0 {
+		t.Errorf("the ledgers have charged %d units and %d remain, expected both to charge, and all of at most %d", units, remainingUnits, allowanceUnits)
 	}
 }
 
@@ -83,7 +89,18 @@ func TestOldLedgerWithoutItsArchiveSpendsOnlyTheShare(t *testing.T) {
 	const allowanceUnits = 40 * unitsPerRDP
 	spender := &spender{tokens: makeTokens("patient", 1), noiseMultiplier: 1}
 	old.enrollTokens("standard", spender.tokens, capacityUnits-allowanceUnits)
+	spender.chargeOnce(t.Context(), old.hospital)
 	testutil.RequireNoError(t, os.Rename(location, moved))
+	chargeAtOldLedger := func() {
+		for isCharged := true; isCharged; {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			isCharged = spender.chargeOnce(ctx, old.hospital)
+			cancel()
+		}
+	}
+	if chargeAtOldLedger(); spender.chargedCount < 2 {
+		t.Fatalf("the old ledger has charged %d transactions, expected some that it could not archive", spender.chargedCount)
+	}
 
 	restored := old.openOtherSite(moved)
 	_, err := restored.prepareRestore()
@@ -96,11 +113,7 @@ func TestOldLedgerWithoutItsArchiveSpendsOnlyTheShare(t *testing.T) {
 	testutil.RequireNoError(t, old.LedgerNodes[0].Signal(syscall.SIGCONT))
 	restored.restoreNodes(restored.LedgerNodes)
 
-	for isCharged := true; isCharged; {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		isCharged = spender.chargeOnce(ctx, old.hospital)
-		cancel()
-	}
+	chargeAtOldLedger()
 	restored.exhaustPatients(spender, allowanceUnits)
 }
 

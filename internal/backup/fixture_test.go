@@ -79,9 +79,12 @@ func newFixture(t *testing.T, opened *localcluster.Cluster) *fixture {
 
 // openStopped gives the deployment in directory new addresses and certificates, and starts nothing.
 func openStopped(t *testing.T, directory string, archiveLocations ...string) *fixture {
-	opened := testutil.Must(localcluster.Open(localcluster.Options{
-		Directory: directory, BinaryPath: clustertest.BuildBinary(t), ArchiveLocations: archiveLocations,
-	}))
+	return openStoppedWith(t, localcluster.Options{Directory: directory, ArchiveLocations: archiveLocations})
+}
+
+func openStoppedWith(t *testing.T, options localcluster.Options) *fixture {
+	options.BinaryPath = clustertest.BuildBinary(t)
+	opened := testutil.Must(localcluster.Open(options))
 	t.Cleanup(func() {
 		if err := opened.Close(); err != nil {
 			t.Errorf("close cluster: %v", err)

@@ -261,8 +261,10 @@ func (origin *Origin) listBackupSnapshots(ctx context.Context, record *statev1.A
 	return snapshots
 }
 
-// SelectLocation returns the first of names that has a readable archive, or else the first that can be opened.
+// SelectLocation returns the first of names that has the ledger's newest record, or else the first that can be opened. A
+// location that was removed as lost has only older records, which need not lead to its successor.
 func SelectLocation(ctx context.Context, names []string, key *repository.Key) (selected archive.Location, err error) {
+	var newest *statev1.ArchiveRecord
 	for _, name := range names {
 		store, openErr := objectstore.Open(name)
 		if err = cmp.Or(err, openErr); openErr != nil {
@@ -270,8 +272,11 @@ func SelectLocation(ctx context.Context, names []string, key *repository.Key) (s
 		}
 		location := archive.Location{Name: name, Store: store}
 		if len(names) > 1 {
-			if control, err := location.ReadControl(ctx, key); err == nil && len(control.Records) > 0 {
-				return location, nil
+			control, err := location.ReadControl(ctx, key)
+			for _, record := range control.Records {
+				if err == nil && (newest == nil || isLaterRecord(record, newest)) {
+					selected, newest = location, record
+				}
 			}
 		}
 		if selected.Store == nil {
@@ -282,6 +287,16 @@ func SelectLocation(ctx context.Context, names []string, key *repository.Key) (s
 		return selected, nil
 	}
 	return selected, err
+}
+
+// isLaterRecord reports whether record follows other in one ledger's history. A restore that has not run is earlier than
+// any epoch that has, because the next restore passes over it.
+func isLaterRecord(record, other *statev1.ArchiveRecord) bool {
+	if hasRun(record) != hasRun(other) {
+		return hasRun(record)
+	}
+	order := cmp.Or(cmp.Compare(record.Epoch, other.Epoch), cmp.Compare(record.Settings.GetVersion(), other.Settings.GetVersion()))
+	return record.LedgerId == other.LedgerId && order > 0
 }
 
 // isListed reports whether record lists the location with this normalized name.

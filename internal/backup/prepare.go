@@ -191,9 +191,10 @@ func (origin *Origin) replayEpoch(ctx context.Context, view *epochView, load rep
 		return nil, replay.Coverage{}, err
 	}
 	coverage := source.GetCoverage()
-	placed, err := ReadPlacement(ledger.GetCatalog())
-	if placed != nil && !placed.Archive.GetIsRequired() {
-		coverage.Missing = append(coverage.Missing, errors.New("the ledger was lost during its upgrade, before calls waited for the archive"))
+	// Pruning keeps the log since the older snapshot, and the decision groups' clocks always add to it.
+	hasSegments, err := view.HasSegments(ctx)
+	if !hasSegments && coverage.HasRun && len(coverage.Missing) == 0 {
+		coverage.Missing = append(coverage.Missing, errors.New("the archive has snapshots of a running ledger, and no location has any of its log"))
 	}
 	return ledger, coverage, err
 }

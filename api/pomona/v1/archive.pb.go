@@ -286,8 +286,11 @@ type NodeArchiveStatus struct {
 	// The groups that the node leads and that a restore could not recover, because
 	// they await a snapshot.
 	IncompleteGroupCount uint32 `protobuf:"varint,3,opt,name=incomplete_group_count,json=incompleteGroupCount,proto3" json:"incomplete_group_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node's configuration has none of the ledger's locations, so a restore
+	// with it would start from one that the ledger no longer writes.
+	IsConfigurationOutdated bool `protobuf:"varint,4,opt,name=is_configuration_outdated,json=isConfigurationOutdated,proto3" json:"is_configuration_outdated,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeArchiveStatus) Reset() {
@@ -339,6 +342,13 @@ func (x *NodeArchiveStatus) GetIncompleteGroupCount() uint32 {
 		return x.IncompleteGroupCount
 	}
 	return 0
+}
+
+func (x *NodeArchiveStatus) GetIsConfigurationOutdated() bool {
+	if x != nil {
+		return x.IsConfigurationOutdated
+	}
+	return false
 }
 
 type ArchiveLocationStatus struct {
@@ -425,11 +435,12 @@ const file_pomona_v1_archive_proto_rawDesc = "" +
 	"\x14max_unarchived_share\x18\x04 \x01(\x01H\x00R\x12maxUnarchivedShare\x88\x01\x01B\x17\n" +
 	"\x15_max_unarchived_share\"O\n" +
 	"\x15UpdateArchiveResponse\x126\n" +
-	"\bsettings\x18\x01 \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\"\x9f\x01\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\"\xdb\x01\n" +
 	"\x11NodeArchiveStatus\x12>\n" +
 	"\tlocations\x18\x01 \x03(\v2 .pomona.v1.ArchiveLocationStatusR\tlocations\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x124\n" +
-	"\x16incomplete_group_count\x18\x03 \x01(\rR\x14incompleteGroupCount\"X\n" +
+	"\x16incomplete_group_count\x18\x03 \x01(\rR\x14incompleteGroupCount\x12:\n" +
+	"\x19is_configuration_outdated\x18\x04 \x01(\bR\x17isConfigurationOutdated\"X\n" +
 	"\x15ArchiveLocationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x14\n" +

@@ -58,6 +58,8 @@ type Coverage struct {
 	UnarchivedBillionths uint64
 	// EndTimesUnixMs has the time of each group's last entry, or of its snapshot.
 	EndTimesUnixMs map[sharding.GroupID]int64
+	// HasRun is set if a snapshot is later than the start of the epoch.
+	HasRun bool
 	// Missing describes what the ledger has acknowledged and the archive lacks. A restore then needs a [Bound].
 	Missing []error
 }
@@ -86,6 +88,7 @@ func (source *ArchiveSource) OpenSnapshot(ctx context.Context, id sharding.Group
 			return nil, err
 		}
 	}
+	precedesWaits := len(candidates) > 0 && candidates[0].PrecedesWaits
 	for _, backup := range source.backups {
 		if backup.Group.GroupId == uint32(id) {
 			candidates = append(candidates, backup)
@@ -103,6 +106,9 @@ func (source *ArchiveSource) OpenSnapshot(ctx context.Context, id sharding.Group
 		if len(source.snapshotNames[uint32(id)]) == 0 {
 			// No call waits for the archive before the group's first snapshot, and its absence hides any hole.
 			source.coverage.Missing = append(source.coverage.Missing, fmt.Errorf("%s has a backup, and no snapshot in the archive", id))
+		} else if precedesWaits {
+			source.coverage.Missing = append(source.coverage.Missing,
+				fmt.Errorf("the archive of %s ends during the upgrade, before its calls waited for the archive", id))
 		}
 		return store, err
 	}
@@ -166,6 +172,7 @@ func (source *ArchiveSource) ReadLogs(ctx context.Context, ids []sharding.GroupI
 			billionths = max(billionths, snapshot.MaxUnarchivedBillionths)
 		}
 		coverage.UnarchivedBillionths = max(coverage.UnarchivedBillionths, billionths)
+		coverage.HasRun = coverage.HasRun || snapshot.Index > archive.ImportedIndex
 		coverage.EndTimesUnixMs[sharding.GroupID(groupID)] = max(end.TimeUnixMs, snapshot.TimeUnixMs)
 	}
 	return nil

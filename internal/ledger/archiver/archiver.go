@@ -86,9 +86,10 @@ type group struct {
 	isLeading bool
 	// isUrgent is set while the segment writer knows that the gate is, so that further results do not wake it.
 	isUrgent bool
-	// isOutdated is set while the newest snapshot precedes the removal of a location.
-	isOutdated bool
-	markTime   time.Time
+	// These are of the newest snapshot that this node knows.
+	snapshotSettingsVersion uint64
+	snapshotPrecedesWaits   bool
+	markTime                time.Time
 	// costUnits is a buffer.
 	costUnits []uint64
 }
@@ -187,7 +188,7 @@ func (archiver *Archiver) GetStatus() *pomonav1.NodeArchiveStatus {
 	status := &pomonav1.NodeArchiveStatus{}
 	for _, group := range archiver.groups {
 		group.mutex.Lock()
-		if group.isLeading && (group.gate.NeedsSnapshot() || group.isOutdated) {
+		if group.isLeading && (group.gate.NeedsSnapshot() || group.snapshotPrecedesWaits || archiver.precedesRemovalLocked(group)) {
 			status.IncompleteGroupCount++
 		}
 		group.mutex.Unlock()
@@ -195,8 +196,10 @@ func (archiver *Archiver) GetStatus() *pomonav1.NodeArchiveStatus {
 	archiver.mutex.Lock()
 	defer archiver.mutex.Unlock()
 	now := time.Now()
+	status.IsConfigurationOutdated = len(archiver.locations) > 0
 	for _, location := range archiver.locations {
 		status.Locations = append(status.Locations, location.getStatus(now))
+		status.IsConfigurationOutdated = status.IsConfigurationOutdated && !archiver.isConfigured(location.Name)
 	}
 	if err := archiver.findOutageLocked(now); err != nil {
 		status.Error = err.Error()

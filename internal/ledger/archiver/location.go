@@ -38,13 +38,24 @@ type location struct {
 	hasLoggedFailure bool
 }
 
+// resolveName returns a location's URL or absolute path.
+func (archiver *Archiver) resolveName(name string) string {
+	if strings.Contains(name, "://") {
+		return name
+	}
+	return config.ResolvePath(filepath.Dir(archiver.configuration.Path), name)
+}
+
+// isConfigured reports whether ledger.archive.locations has the location with this name.
+func (archiver *Archiver) isConfigured(name string) bool {
+	return slices.ContainsFunc(archiver.configuration.Ledger.Archive.Locations, func(configured string) bool {
+		return filepath.Clean(archiver.resolveName(configured)) == filepath.Clean(archiver.resolveName(name))
+	})
+}
+
 // openLocation performs no I/O.
 func (archiver *Archiver) openLocation(listed *pomonav1.ArchiveLocation) *location {
-	path := listed.Name
-	if !strings.Contains(path, "://") {
-		path = config.ResolvePath(filepath.Dir(archiver.configuration.Path), path)
-	}
-	store, err := objectstore.Open(path)
+	store, err := objectstore.Open(archiver.resolveName(listed.Name))
 	if err != nil {
 		err = fmt.Errorf("archive location %s: %w", listed.Name, err)
 	}

@@ -3,6 +3,7 @@ package archiver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,8 +32,8 @@ type snapshotSchedule struct {
 	dueTime time.Time
 }
 
-// takeSnapshots takes one when the gate needs it, after the removal of a location, and periodically. An idle group
-// takes them too, because that replaces its damaged objects.
+// takeSnapshots takes one when the gate needs it, after the removal of a location, once an upgraded group's calls wait,
+// and periodically. An idle group takes them too, because that replaces its damaged objects.
 func (archiver *Archiver) takeSnapshots(ctx context.Context, group *group) {
 	var schedule snapshotSchedule
 	for delay := time.Duration(0); sleep(ctx, delay, group.snapshotWakeups); {
@@ -54,10 +55,11 @@ func (archiver *Archiver) takeDueSnapshot(ctx context.Context, group *group, sch
 			return err
 		}
 	}
-	isUrgent := false
+	isUrgent, precedesWaits := false, archiver.precedesWaits(group)
 	archiver.updateGate(group, func() {
-		group.isOutdated = schedule.parent.GetSettingsVersion() < archiver.getSettings().GetRemovalVersion()
-		isUrgent = group.gate.NeedsSnapshot() || group.isOutdated || schedule.parent == nil
+		group.recordSnapshot(schedule.parent)
+		isUrgent = group.gate.NeedsSnapshot() || schedule.parent == nil || archiver.precedesRemovalLocked(group) ||
+			group.snapshotPrecedesWaits && !precedesWaits
 	})
 	if !isUrgent {
 		if time.Now().Before(schedule.dueTime) {
@@ -78,9 +80,14 @@ func (archiver *Archiver) takeDueSnapshot(ctx context.Context, group *group, sch
 	if err != nil {
 		return err
 	}
-	pause := max(archiver.configuration.Ledger.Archive.GetSnapshotInterval(), snapshotPauseFactor*time.Since(startTime))
+	// The wait for the log is no work.
+	workDuration := time.Since(startTime) - archive.FlushInterval
+	pause := max(archiver.configuration.Ledger.Archive.GetSnapshotInterval(), snapshotPauseFactor*workDuration)
 	schedule.parent, schedule.dueTime = snapshot, startTime.Add(pause)
-	archiver.updateGate(group, func() { group.gate.RecordRestorable(snapshot.Index, 0) })
+	archiver.updateGate(group, func() {
+		group.gate.RecordRestorable(snapshot.Index, 0)
+		group.recordSnapshot(snapshot)
+	})
 	archiver.proposeMark(group)
 	notify(group.snapshotWakeups)
 	return nil
@@ -111,10 +118,46 @@ func (archiver *Archiver) findParent(ctx context.Context, group *group, schedule
 		}
 		interval := archiver.configuration.Ledger.Archive.GetSnapshotInterval()
 		schedule.dueTime = time.Now().Add(interval - max(time.Since(time.UnixMilli(parent.TimeUnixMs)), 0))
-		archiver.updateGate(group, func() { group.gate.RecordRestorable(parent.Index, 0) })
+		archiver.updateGate(group, func() {
+			group.gate.RecordRestorable(parent.Index, 0)
+			group.recordSnapshot(parent)
+		})
 	}
 	schedule.hasListed = true
 	return nil
+}
+
+// recordSnapshot notes the group's newest snapshot, which may be nil. The group must be locked.
+func (group *group) recordSnapshot(snapshot *statev1.ArchiveSnapshot) {
+	group.snapshotSettingsVersion, group.snapshotPrecedesWaits = snapshot.GetSettingsVersion(), snapshot.GetPrecedesWaits()
+}
+
+// precedesRemovalLocked reports whether the group's newest snapshot can be only in a location that was removed.
+func (archiver *Archiver) precedesRemovalLocked(group *group) bool {
+	return group.snapshotSettingsVersion < archiver.getSettings().GetRemovalVersion()
+}
+
+// precedesWaits reports whether a later leader of an upgraded group could answer without waiting. Any leader that has applied
+// a mark waits, so a snapshot after the first mark has every call that has not.
+func (archiver *Archiver) precedesWaits(group *group) bool {
+	mark, _, _ := archiver.host.GetArchiveState(uint32(group.id))
+	return mark.Index == 0 && !archiver.getSettings().GetIsRequired()
+}
+
+// waitForLog waits until the segments have reached index, unless only a snapshot can. Segments continue after the newest
+// snapshot, so one that was ahead of them would leave a hole in the log that follows its predecessor.
+func (archiver *Archiver) waitForLog(ctx context.Context, group *group, index uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, maxWaitDuration)
+	defer cancel()
+	for {
+		archiver.lockGate(group)
+		isReached := group.gate.NeedsSnapshot() || group.gate.GetRestorableIndex() >= index
+		if group.mutex.Unlock(); isReached {
+			return nil
+		} else if !sleep(ctx, retryInterval, nil) {
+			return fmt.Errorf("the archived log has not reached index %d: %w", index, ctx.Err())
+		}
+	}
 }
 
 // writeSnapshot returns a snapshot that counts in at least one location.
@@ -130,12 +173,16 @@ func (archiver *Archiver) writeSnapshot(ctx context.Context, group *group, paren
 	}
 	snapshot := &statev1.ArchiveSnapshot{
 		Group: &statev1.GroupBackup{GroupId: uint32(group.id)}, TimeUnixMs: time.Now().UnixMilli(), SettingsVersion: settings.Version,
+		PrecedesWaits: archiver.precedesWaits(group),
 	}
 	var completed []archive.Location
 	err := archiver.host.RunExport(ctx, uint32(group.id), func(index uint64, scan func(func([]replication.Pair) error) error) (err error) {
 		archiver.updateGate(group, func() {
 			snapshot.Index, snapshot.MaxUnarchivedBillionths = index, max(settings.MaxUnarchivedBillionths, group.gate.GetBillionths())
 		})
+		if err := archiver.waitForLog(ctx, group, index); err != nil {
+			return err
+		}
 		completed, err = working.WriteSnapshot(ctx, snapshot, parent, func(addPair repository.AddPairFunc) error {
 			return scan(func(page []replication.Pair) error {
 				for _, pair := range page {

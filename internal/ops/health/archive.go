@@ -41,7 +41,11 @@ func (report *Report) addArchive(status *pomonav1.GetStatusResponse) {
 	}
 	var incompleteCount uint32
 	var failure string
+	var outdatedNodeIDs []uint64
 	for _, node := range status.Nodes {
+		if node.Archive.GetIsConfigurationOutdated() {
+			outdatedNodeIDs = append(outdatedNodeIDs, node.Id)
+		}
 		incompleteCount += node.Archive.GetIncompleteGroupCount()
 		if err := node.Archive.GetError(); err != "" && failure == "" {
 			failure = fmt.Sprintf("ledger node %d cannot write the archive: %s", node.Id, err)
@@ -61,6 +65,10 @@ func (report *Report) addArchive(status *pomonav1.GetStatusResponse) {
 		report.addWarning("The archive is incomplete: the ledger has not added its locations yet. Keep the last backup.")
 	case incompleteCount > 0:
 		report.addWarning("The archive is incomplete: %d of %d groups await a snapshot.", incompleteCount, len(report.Groups))
+	}
+	if len(outdatedNodeIDs) > 0 {
+		report.addWarning("Ledger nodes %v have none of these locations in ledger.archive.locations, so a restore with their "+
+			"configurations could miss everything since the change: update them, and restart the nodes.", outdatedNodeIDs)
 	}
 	if len(settings.GetLocations()) == 1 {
 		report.addWarning("The archive has one location, and every round depends on it: see 'pomona archive add'.")

@@ -137,8 +137,11 @@ type ArchiveSnapshot struct {
 	MaxUnarchivedBillionths uint64 `protobuf:"varint,4,opt,name=max_unarchived_billionths,json=maxUnarchivedBillionths,proto3" json:"max_unarchived_billionths,omitempty"`
 	// The version of the settings under which it was written.
 	SettingsVersion uint64 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in an upgraded group until it has committed a mark. Until then, a leader
+	// may answer calls without waiting for the archive.
+	PrecedesWaits bool `protobuf:"varint,6,opt,name=precedes_waits,json=precedesWaits,proto3" json:"precedes_waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveSnapshot) Reset() {
@@ -204,6 +207,13 @@ func (x *ArchiveSnapshot) GetSettingsVersion() uint64 {
 		return x.SettingsVersion
 	}
 	return 0
+}
+
+func (x *ArchiveSnapshot) GetPrecedesWaits() bool {
+	if x != nil {
+		return x.PrecedesWaits
+	}
+	return false
 }
 
 // ArchivedModel is a released version, with what its study continues from.
@@ -297,14 +307,15 @@ const file_pomona_state_v1_archive_proto_rawDesc = "" +
 	"shardCount\x120\n" +
 	"\x14decision_group_count\x18\x06 \x01(\rR\x12decisionGroupCount\x126\n" +
 	"\bsettings\x18\a \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\x12:\n" +
-	"\arestore\x18\x14 \x01(\v2 .pomona.state.v1.RestoredClusterR\arestore\"\xe4\x01\n" +
+	"\arestore\x18\x14 \x01(\v2 .pomona.state.v1.RestoredClusterR\arestore\"\x8b\x02\n" +
 	"\x0fArchiveSnapshot\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.pomona.state.v1.GroupBackupR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
 	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
 	"timeUnixMs\x12:\n" +
 	"\x19max_unarchived_billionths\x18\x04 \x01(\x04R\x17maxUnarchivedBillionths\x12)\n" +
-	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"\xd5\x01\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12%\n" +
+	"\x0eprecedes_waits\x18\x06 \x01(\bR\rprecedesWaits\"\xd5\x01\n" +
 	"\rArchivedModel\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x123\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12\x18\n" +

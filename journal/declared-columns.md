@@ -39,7 +39,8 @@ Detecting such a column by its values does not work: `site` also has many tokens
 
 The package fell from 1,303 lines to about 1,000, and with its tests from 2,055 to about 1,650. A fifth of the rest, `alignment.go`,
 detects cells that a stray quote or delimiter has moved. Requiring RFC 4180 and equal row lengths would delete it, but would refuse the
-unescaped TSV of databases and rows without their trailing blank cells, which version 3 reads correctly. So it stays.
+unescaped TSV of databases and rows without their trailing blank cells, which version 3 reads correctly. So it stays. A model tester then disabled six of its
+checks one at a time, and each made tests of awkward exports fail. With `--person-column` the package has about 1,050 lines.
 
 ## Variants
 

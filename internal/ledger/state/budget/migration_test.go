@@ -256,3 +256,18 @@ func TestVoidFirstVersionValueHidesNoValueOfAnotherHospital(t *testing.T) {
 	shard.mustApply(makeCorrection("version-1:INDEX", 0, 1))
 	shard.expectSpend(65, false, testValue{"south", 30, 8, false})
 }
+
+// This test shows an open bug, and is expected to fail: version 1 did not store which hospital stated a value.
+func TestEqualValueOfAnotherHospitalIsAddedToAFirstVersionValue(t *testing.T) {
+	shard := newUpgradedShard(t, 30, []string{"north"}, testValue{"south", 0, 8, false})
+	shard.migrate()
+	units := shard.applyShuffled(rand.New(rand.NewPCG(1, 0)), []testValue{{"south", 30, 8, false}})
+	// North's repetition completes the total.
+	shard.expectSpend(60, false, testValue{"north", 30, 8, false})
+	if units == 60 {
+		t.Fatal("both values count before the repetition: the bug is fixed, so make this the expected result and delete the known issue")
+	}
+	if !t.Failed() {
+		t.Skip("expected failure: south's value is taken for the repetition of north's")
+	}
+}

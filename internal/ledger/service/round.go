@@ -80,6 +80,8 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 		AcceptsUnstartedStudy: !request.DefersMoves,
 		StalledStudies:        request.StalledStudies,
 	}}
+	// Below cluster version 4 no study has an evaluation sum, and a node may not know the field.
+	renewal.LacksEvaluationSum = isThirdVersionCaller(ctx) && service.members.Placements.GetClusterVersion() >= clusterversion.Fourth
 	result, err := service.router.ProposeDecision(ctx, service.layout.FindGroup(request),
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}})
 	return &pomonav1.RenewLeaseResponse{Studies: result.Studies, Load: result.LeaseLoad, Declined: result.LeaseDeclined}, err

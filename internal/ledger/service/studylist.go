@@ -42,7 +42,9 @@ func (service *Service) ListStudies(
 		return nil, err
 	}
 	for _, study := range response.Studies {
-		redactStudy(ctx, study)
+		if err := adaptListedStudy(ctx, redactStudy(ctx, study)); err != nil {
+			return nil, err
+		}
 	}
 	slices.SortFunc(response.Studies, func(a, b *pomonav1.Study) int { return cmp.Compare(a.Name, b.Name) })
 	return response, nil

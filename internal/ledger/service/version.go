@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
 // checkKnownFields refuses a request of a later release if this node would ignore one of its fields.
@@ -31,6 +33,27 @@ func checkKnownFields(ctx context.Context, request any) error {
 			version, clusterversion.Current, err)
 	}
 	return nil
+}
+
+func isThirdVersionCaller(ctx context.Context) bool {
+	return transport.GetCallerVersion(ctx) == clusterversion.Third
+}
+
+// adaptListedStudy removes the evaluation from a specification that the caller cannot parse, because version 3 fails a whole list
+// over one such study. The result has another hash, so it cannot be approved: agents use GetStudy, which returns the stored bytes.
+func adaptListedStudy(ctx context.Context, study *pomonav1.Study) error {
+	if !isThirdVersionCaller(ctx) {
+		return nil
+	}
+	spec := &pomonav1.StudySpec{}
+	err := proto.Unmarshal(study.Spec, spec)
+	if err != nil || !evaluation.HasOwnSum(spec) {
+		return err
+	}
+	spec.FormatVersion, spec.Evaluation = 0, nil
+	study.Spec, err = proto.Marshal(spec)
+	study.StateReason = strings.TrimPrefix(study.StateReason+"; upgrade to version 4 to read this study's evaluation and its real hash", "; ")
+	return err
 }
 
 // mergeServerVersions returns each server's latest call to any node, in order of principal.

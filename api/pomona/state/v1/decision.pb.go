@@ -3082,8 +3082,11 @@ type RenewLease struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AggregatorName string                 `protobuf:"bytes,1,opt,name=aggregator_name,json=aggregatorName,proto3" json:"aggregator_name,omitempty"`
 	Request        *LeaseRenewal          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The aggregator is of version 3, and cannot run a study that has an
+	// evaluation_interval.
+	LacksEvaluationSum bool `protobuf:"varint,45,opt,name=lacks_evaluation_sum,json=lacksEvaluationSum,proto3" json:"lacks_evaluation_sum,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RenewLease) Reset() {
@@ -3128,6 +3131,13 @@ func (x *RenewLease) GetRequest() *LeaseRenewal {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *RenewLease) GetLacksEvaluationSum() bool {
+	if x != nil {
+		return x.LacksEvaluationSum
+	}
+	return false
 }
 
 // LeaseRenewal has the fields of pomona.v1.RenewLeaseRequest.
@@ -4465,9 +4475,11 @@ type LeaseRecord struct {
 	OtherLoad      uint64                 `protobuf:"varint,6,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	DefersMoves    bool                   `protobuf:"varint,7,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
 	// As in TransactionRecord.
-	AwaitsClock   bool `protobuf:"varint,8,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitsClock bool `protobuf:"varint,8,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
+	// As in RenewLease.
+	LacksEvaluationSum bool `protobuf:"varint,45,opt,name=lacks_evaluation_sum,json=lacksEvaluationSum,proto3" json:"lacks_evaluation_sum,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -4552,6 +4564,13 @@ func (x *LeaseRecord) GetDefersMoves() bool {
 func (x *LeaseRecord) GetAwaitsClock() bool {
 	if x != nil {
 		return x.AwaitsClock
+	}
+	return false
+}
+
+func (x *LeaseRecord) GetLacksEvaluationSum() bool {
+	if x != nil {
+		return x.LacksEvaluationSum
 	}
 	return false
 }
@@ -5407,11 +5426,12 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\acursors\x18\x01 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\";\n" +
 	"\vShardCursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"n\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xa0\x01\n" +
 	"\n" +
 	"RenewLease\x12'\n" +
 	"\x0faggregator_name\x18\x01 \x01(\tR\x0eaggregatorName\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.pomona.state.v1.LeaseRenewalR\arequest\"\xbe\x02\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.pomona.state.v1.LeaseRenewalR\arequest\x120\n" +
+	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\"\xbe\x02\n" +
 	"\fLeaseRenewal\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -5522,7 +5542,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x14QueuedDecisionRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12:\n" +
-	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\x94\x02\n" +
+	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\xc6\x02\n" +
 	"\vLeaseRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0faggregator_name\x18\x02 \x01(\tR\x0eaggregatorName\x12\x18\n" +
@@ -5533,7 +5553,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"other_load\x18\x06 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\a \x01(\bR\vdefersMoves\x12!\n" +
-	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\"\xb5\x01\n" +
+	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\x120\n" +
+	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\"\xb5\x01\n" +
 	"\x10StagedBlobRecord\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\x04R\n" +

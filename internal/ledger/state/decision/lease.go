@@ -52,6 +52,8 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 		Draining:       isDraining,
 		OtherLoad:      min(request.OtherLoad, maxOtherLoad),
 		DefersMoves:    request.DefersMoves,
+
+		LacksEvaluationSum: command.LacksEvaluationSum,
 	})
 	if isDraining {
 		for _, study := range group.selectLeasedStudies(incarnation) {
@@ -127,22 +129,27 @@ func (group *Group) moveStudy(study *statev1.StudyRecord, incarnation uint64) {
 // moveStalledStudies passes those of names that incarnation holds to the next aggregator in a cycle, so that a study
 // reaches one that works however many do not. The only aggregator keeps its studies.
 func (group *Group) moveStalledStudies(incarnation uint64, names []string) {
-	if len(names) == 0 {
-		return
-	}
-	others := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return !lease.Draining && lease.Incarnation != incarnation })
-	if len(others) == 0 {
-		return
-	}
-	next := slices.MinFunc(others, func(left, right *statev1.LeaseRecord) int {
-		return cmp.Compare(left.Incarnation-incarnation, right.Incarnation-incarnation)
-	})
 	for _, name := range names {
-		if study := group.studies.Get(name); study.GetIncarnation() == incarnation {
-			group.abortUndecidedAttempt(study, stateAborted, "the aggregator could not advance the study")
-			group.moveStudy(study, next.Incarnation)
+		study := group.studies.Get(name)
+		if study.GetIncarnation() != incarnation {
+			continue
 		}
+		others := slices.DeleteFunc(group.listCandidates(study), func(lease *statev1.LeaseRecord) bool { return lease.Incarnation == incarnation })
+		if len(others) == 0 {
+			continue
+		}
+		next := slices.MinFunc(others, func(left, right *statev1.LeaseRecord) int {
+			return cmp.Compare(left.Incarnation-incarnation, right.Incarnation-incarnation)
+		})
+		group.abortUndecidedAttempt(study, stateAborted, "the aggregator could not advance the study")
+		group.moveStudy(study, next.Incarnation)
 	}
+}
+
+// acceptsStudy reports whether study may move to lease. An aggregator that cannot parse a study would keep it, and leave its
+// charged round unreleased.
+func acceptsStudy(lease *statev1.LeaseRecord, study *statev1.StudyRecord) bool {
+	return !lease.Draining && (!lease.LacksEvaluationSum || study.Definition.EvaluationInterval == 0)
 }
 
 func needsAggregator(study *statev1.StudyRecord) bool {
@@ -157,7 +164,7 @@ func (group *Group) assignStudies() {
 	}
 	loads := group.sumLoads()
 	for _, study := range unassigned {
-		if incarnation := group.selectAggregator(loads, study.Definition.Load); incarnation != 0 {
+		if incarnation := group.selectAggregator(loads, study); incarnation != 0 {
 			group.moveStudy(study, incarnation)
 			loads[incarnation] += study.Definition.Load
 		}
@@ -171,7 +178,7 @@ func (group *Group) rebalanceStudy(study *statev1.StudyRecord) {
 		return
 	}
 	loads := group.sumLoads()
-	candidates := slices.DeleteFunc(group.listCandidates(), (*statev1.LeaseRecord).GetDefersMoves)
+	candidates := slices.DeleteFunc(group.listCandidates(study), (*statev1.LeaseRecord).GetDefersMoves)
 	if len(candidates) == 0 {
 		return
 	}
@@ -196,10 +203,10 @@ func getTotalLoad(lease *statev1.LeaseRecord, loads map[uint64]uint64) uint64 {
 	return lease.OtherLoad + loads[lease.Incarnation]
 }
 
-// listCandidates returns the leases that accept studies. Each group starts from
+// listCandidates returns the leases that accept study. Each group starts from
 // a different offset, so that their choices among equals do not coincide.
-func (group *Group) listCandidates() []*statev1.LeaseRecord {
-	candidates := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return !lease.Draining })
+func (group *Group) listCandidates(study *statev1.StudyRecord) []*statev1.LeaseRecord {
+	candidates := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return acceptsStudy(lease, study) })
 	offset := int(group.id) % max(len(candidates), 1)
 	return slices.Concat(candidates[offset:], candidates[:offset])
 }
@@ -211,14 +218,14 @@ func findLeastLoaded(candidates []*statev1.LeaseRecord, loads map[uint64]uint64)
 }
 
 // selectAggregator returns the incarnation for an unassigned study, or 0. Totals
-// within studyLoad of the least count as equal: after a crash all groups choose at
+// within its load of the least count as equal: after a crash all groups choose at
 // once, and would otherwise choose the same aggregator.
-func (group *Group) selectAggregator(loads map[uint64]uint64, studyLoad uint64) uint64 {
-	candidates := group.listCandidates()
+func (group *Group) selectAggregator(loads map[uint64]uint64, study *statev1.StudyRecord) uint64 {
+	candidates := group.listCandidates(study)
 	if len(candidates) == 0 {
 		return 0
 	}
-	maxLoad := getTotalLoad(findLeastLoaded(candidates, loads), loads) + studyLoad
+	maxLoad := getTotalLoad(findLeastLoaded(candidates, loads), loads) + study.Definition.Load
 	candidates = slices.DeleteFunc(candidates, func(lease *statev1.LeaseRecord) bool { return getTotalLoad(lease, loads) > maxLoad })
 	return slices.MinFunc(candidates, func(left, right *statev1.LeaseRecord) int {
 		return cmp.Compare(loads[left.Incarnation], loads[right.Incarnation])

@@ -29,8 +29,8 @@ type Timing struct {
 	// TrainingTime is the time from the start of the trainer to its deadline, up to [Study.GetTrainingWindow]. The upload leaves 15% to
 	// 30% of it later, however early the trainer returns. Declare three times what a round needs, measured on synthetic records.
 	//
-	// If it is 0, a sampling rate below 1 gets the whole window. A rate of 1 gets 2 s, a third of the window once the trainer has
-	// been late, and all of it once that has happened twice.
+	// If it is 0, an evaluation or a sampling rate below 1 gets the whole window. Training at a rate of 1 gets 2 s, a third of the
+	// window once the trainer has been late, and all of it once that has happened twice.
 	TrainingTime time.Duration
 	// SkipUnsampled gives the trainer only the sampled patients, which divides its work by about 1 / sampling_rate. It is off by
 	// default, because lateness then depends on the secret sample: a trainer that fails or is late cannot drop out, so the agent

@@ -58,9 +58,16 @@ func (update *Update) AddFailures(patients []PatientIndex) error {
 	return update.update.AddFailures(patients)
 }
 
+// AddNonFiniteResults reports patients whose result has a NaN or an infinity, for a trainer that clips its own batches. They are
+// finished, and count as zero. Unlike failures they never cause a dropout, because the weights decide them.
+func (update *Update) AddNonFiniteResults(patients []PatientIndex) error {
+	return update.update.AddNonFiniteResults(patients)
+}
+
 // AddGradients calls computeGradient for each of GetPatients, from at least 16 and at least GOMAXPROCS goroutines, and adds the
 // results. A patient whose call fails, panics or returns the wrong length counts as zero, and is counted in the log. One whose call
-// returns [context.DeadlineExceeded] is unfinished.
+// returns a timeout is unfinished: [context.DeadlineExceeded], or an error whose Timeout method reports true. Wrap one of them around
+// any other error that another patient may have caused, such as a busy database's.
 //
 // No call has a timeout of its own. AddGradients returns by the deadline, with [ErrTrainerTooSlow] if the rule of [Update.Train] is
 // not met, and abandons the calls in progress. A patient's next call starts only once the abandoned one has returned.
@@ -133,8 +140,11 @@ func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patient
 // Train calls trainer, and returns by the deadline. The update is kept if trainer returns nil before then. It is also kept if at the
 // deadline all patients have finished, or all but one had by the middle of the training time. That one counts as zero.
 //
-// Otherwise, or if every one of several patients has failed, the client drops out uncharged and Train returns the cause. With
-// Timing.SkipUnsampled at a sampling rate below 1, Train is required before Seal, and it empties the update instead, without an error.
+// Otherwise the client drops out uncharged and Train returns the cause. Until the study's first update is kept, it also does if every
+// one of several patients has failed. With Timing.SkipUnsampled at a sampling rate below 1, Train is required before Seal, and it
+// empties the update instead, without an error.
+//
+// A trainer that returns nil has skipped its remaining patients on purpose. So one that stops for lack of time must return an error.
 func (update *Update) Train(ctx context.Context, model *Model, trainer Trainer) error {
 	return update.update.Train(ctx, model, trainer.adaptToAgent)
 }

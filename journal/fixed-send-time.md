@@ -58,7 +58,7 @@ by an upload of noise. The service then sees no difference, but the case "only o
 for the program's request. The next round's call for A waits for the abandoned one in its own worker, so A is again the only unfinished patient. A sequential loop of the
 user's own has no such isolation: A blocks whoever follows.
 
-**Failures.** A client also drops out if all of several patients fail, which replaces the rehearsal's check for a broken trainer. A decides that only if everybody else has failed.
+**Failures.** Until its first upload, a client also drops out if all of several patients fail, which replaces the rehearsal's check for a broken trainer. A decides that only if everybody else has failed.
 
 ### Why one unfinished patient, and not any number behind the margin
 
@@ -83,6 +83,38 @@ lateness of a whole trainer is visible. Two former known issues are instances of
   hospital would end the program anyway, which is as visible. Leaving after any five dropouts would end every program in a network outage. A longer default training time
   reveals the same one bit.
 
+## An independent check
+
+A model tester who had not written the rules checked the argument against the code. **Verdict: the case analysis of rule 3 is right for a fixed T and fixed weights.
+The argument assumed that both are given, but the service chooses them, and that gave it two ways to read a record without noise.** Both are narrowed below.
+
+What holds:
+
+- `checkDeadline` is the table above, and both Go and the socket reach it through `endTraining`. A result after the deadline is refused under the same mutex.
+- The upload's size is fixed by the roster. The send time is drawn before the trainer starts. A relay sees the same arrival as an aggregator, and its fallback times depend on no record.
+- No call can add an unsampled patient. `AddGradient` selects the sum by the coin, and `AddClippedSum` is refused with a secret sample, so a version 3 loop over `GetSampledPatients` is
+  right or gets an error. Only `AddClippedBatch` trusts its caller, as it must for clipping.
+- Evaluation rounds use the same code at a rate of 1, so `SkipUnsampled` does nothing there.
+- On a local cluster with T = 0.6 s, the upload was confirmed 737 ms after the start without a slow patient and 730 ms with one of 200 ms. At a rate of 0.1 it was 734 and 736 ms (20 rounds each, standard error 6 ms).
+
+What did not:
+
+| Gap | Effect | Change |
+| --- | --- | --- |
+| The aggregator sets the upload deadline, and so T | With a round of 1 s and a declared 3 s, any T from 1 to 2 s made the dropout show whether one patient was slow. The attempts were free, and did not count as failures. | A [minimum time](bugs/agent-shortened-time-measures-patient.md), checked before training |
+| The weights decide which results are finite | Weights that overflow unless a patient has some property made the dropout show whether any admitted patient has it, in every attempt | [Only errors count](bugs/agent-dropout-reveals-finite-result.md), and only before the first upload |
+| Only `context.DeadlineExceeded` was lateness | A read deadline, or an ignored error of `AddGradients`, omitted 99 of 100 charged patients | [Both drop out](bugs/agent-timeouts-omit-patients.md) |
+| An evaluation had the default of 2 s | A slower hospital was missing from the study's only evaluation | [It gets the whole window](bugs/agent-evaluation-omits-slow-hospital.md) |
+
+What remains, and is in the threat model:
+
+- Before a program's first upload, weights that make the user's code raise an error still decide a dropout. That is at most five attempts for each start of the program. Deleting
+  the check would close it, and would charge every broken trainer for three rounds.
+- The minimum time is at most 40% of the shortest window, or an honest but slow reservation would make every client drop out. A round that needs over a fifth of that window can be pushed into the second half.
+- A trainer that returns nil has skipped its other patients "on purpose". If it did so by its own timer, rule 3 does not protect them. The same holds for an error that is a timeout and does not say so, and for
+  a program of the socket's first version, which has a timer for each call.
+- The gap before the send time does not grow with the model. An abandoned call that keeps the only processor busy slows sealing, which shows once sealing outlasts the gap. This was read from the code, and not measured.
+
 ## The default training time
 
 | Option | A small study with default timeouts | A trainer that needs a minute |
@@ -95,7 +127,7 @@ lateness of a whole trainer is visible. Two former known issues are instances of
 | The measured duration of earlier rounds | Short | Publishes a function of the records |
 
 The steps follow only dropouts, which the service has seen. The middle step keeps one hiccup from making every later round five times as long. 2 s is the least at which a
-pause of 1 s cannot by itself fill the second half. A sampled study keeps the whole window, as in version 3, because its trainer now does up to 1/q times the work.
+pause of 1 s cannot by itself fill the second half. A sampled study keeps the whole window, as in version 3, because its trainer now does up to 1/q times the work. So does an evaluation, which has no later round in which to recover.
 
 Version 3 ended a round at a rate of 1 as soon as everybody had trained, so the default costs a small study over 2 s for each round. Declaring 0.3 s reduces that to 0.4 s.
 

@@ -52,7 +52,6 @@ func TestTrainerThatFailsForEverybodyDropsOut(t *testing.T) {
 	for name, trainer := range map[string]Trainer{
 		"error":        newConstantTrainer(nil, errors.New("failed")),
 		"wrong length": newConstantTrainer([]float32{1}, nil),
-		"not finite":   newConstantTrainer(makeGradient(float32(math.NaN())), nil),
 	} {
 		for _, samplingRate := range []float64{1, 0.1} {
 			// An only patient's failure must not be visible.

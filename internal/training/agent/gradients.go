@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -69,6 +70,12 @@ func addEachPatient[Result any](
 	update.hasTrainer.Store(true)
 	ctx, cancel := context.WithDeadline(ctx, update.schedule.deadline)
 	defer cancel()
+	// The caller may ignore the error, for example after a timeout of its own.
+	defer func() {
+		update.mutex.Lock()
+		defer update.mutex.Unlock()
+		update.progress.isInterrupted = update.progress.countUnfinished() > 0
+	}()
 	var nextPosition atomic.Int64
 	var workers errgroup.Group
 	for range min(len(update.patients), max(minWorkerCount, runtime.GOMAXPROCS(0))) {
@@ -81,7 +88,7 @@ func addEachPatient[Result any](
 				index := update.patients[position]
 				result, err := callExclusively(ctx, &update.attempt.trainer.runningCalls, index, computeResult)
 				switch {
-				case ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded):
+				case ctx.Err() != nil || isTimeout(err):
 					// A timeout of the call's own is lateness too, which another patient may have caused.
 					continue
 				case err != nil:
@@ -114,6 +121,12 @@ func addEachPatient[Result any](
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
 	return update.progress.checkDeadline(update.schedule)
+}
+
+// isTimeout recognizes context.DeadlineExceeded, os.ErrDeadlineExceeded and the timeouts of package net.
+func isTimeout(err error) bool {
+	var timeout interface{ Timeout() bool }
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) || errors.As(err, &timeout) && timeout.Timeout()
 }
 
 // callExclusively first waits for an earlier attempt's call for index, so that one patient's abandoned calls cannot accumulate.

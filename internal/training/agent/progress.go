@@ -17,6 +17,10 @@ type progress struct {
 	patientCount, finishedCount int
 	// failedCount is the part of finishedCount whose calls failed.
 	failedCount int
+	// nonFiniteCount is the part of finishedCount that the trainer reported as not finite.
+	nonFiniteCount int
+	// isInterrupted is set if AddGradients or AddEvaluatedPatients has left patients unfinished. Those are not skipped on purpose.
+	isInterrupted bool
 	// lastFinishTime is zero while finishedCount is.
 	lastFinishTime time.Time
 }
@@ -52,12 +56,13 @@ func (progress progress) checkDeadline(schedule schedule) error {
 		roundDuration(scaleDuration(trainingTime, factor)), factor, roundDuration(scaleDuration(trainingTime, RecommendedTimeFactor*factor)))
 }
 
-// checkFailures fails if the trainer is broken as a whole. nonFiniteCount is of results that are not in failedCount.
+// checkFailures fails if the trainer is broken as a whole. An only patient's failure counts as zero.
 //
-// One patient can decide this only if every other patient has failed. An only patient's failure counts as zero.
-func (progress progress) checkFailures(nonFiniteCount int) error {
-	if progress.patientCount > 1 && progress.failedCount+nonFiniteCount == progress.patientCount {
-		return fmt.Errorf("all %d patients failed or had a result that is not finite", progress.patientCount)
+// The dropout shows, without noise, that no patient has a result. The service chooses the weights, and so which patients' results
+// are finite. So those are no failures here, and the check applies only until the trainer is known to work.
+func (progress progress) checkFailures() error {
+	if progress.patientCount > 1 && progress.failedCount == progress.patientCount {
+		return fmt.Errorf("all %d patients failed", progress.patientCount)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -77,12 +78,13 @@ func (attempt *Attempt) IsSampleVisible() bool {
 //
 // Without a declared time, a short default keeps the rounds of a small study short. It grows only after a dropout, which the
 // service has seen, so it reveals no duration. It grows in two steps because each dropout delays the study by upload_timeout.
+// An evaluation gets no short default, because a hospital that drops out of it is missing from the study's results.
 func (attempt *Attempt) selectTrainingTime() time.Duration {
 	_, longest := attempt.feed.computeTrainingWindow()
 	switch lateCount := attempt.trainer.lateCount.Load(); {
 	case attempt.timing.TrainingTime > 0:
 		return min(attempt.timing.TrainingTime, longest)
-	case attempt.timing.SendImmediately || attempt.getMechanism().SamplingRate < 1 || lateCount > 1:
+	case attempt.timing.SendImmediately || attempt.isEvaluation || attempt.getMechanism().SamplingRate < 1 || lateCount > 1:
 		return longest
 	case lateCount == 1:
 		return min(max(longest/3, 2*firstTrainingTime), longest)
@@ -121,21 +123,25 @@ func (attempt *Attempt) planSchedule(uploadDeadline time.Time) (schedule, error)
 		return schedule{startTime: now, deadline: uploadDeadline, requestedTime: requestedTime}, nil
 	}
 	trainingTime := min(requestedTime, scaleDuration(uploadDeadline.Sub(now), trainingEndFraction))
-	// A late trainer that sees the sample is charged for noise, so it drops out now if the aggregator or a download has shortened
-	// its time. Otherwise the aggregator could also shorten the time until the sample's size decides the result.
-	if attempt.IsSampleVisible() {
-		shortest, _ := attempt.feed.computeTrainingWindow()
-		minTime := shortest / 2
-		if attempt.timing.TrainingTime > 0 {
-			minTime = attempt.timing.TrainingTime
-		}
-		if trainingTime < minTime {
-			return schedule{}, fmt.Errorf("%v is left for training, expected at least %v if unsampled patients are skipped: %w",
-				trainingTime.Round(time.Millisecond), minTime, ErrTrainerTooSlow)
-		}
+	if minTime := attempt.computeMinTrainingTime(requestedTime); trainingTime < minTime {
+		return schedule{}, fmt.Errorf("%v is left for training after joining and downloading, expected at least %v; "+
+			"declare a shorter training time, or ask for a longer upload_timeout: %w", roundDuration(trainingTime), roundDuration(minTime), ErrTrainerTooSlow)
 	}
 	sendFraction := (sendStartFraction + sendSpreadFraction*rand.Float64()) / trainingEndFraction
 	return schedule{now, now.Add(trainingTime), now.Add(scaleDuration(trainingTime, sendFraction)), requestedTime}, nil
+}
+
+// computeMinTrainingTime returns the time below which the client drops out before its trainer reads a record. The aggregator sets
+// the upload deadline, and could otherwise shorten it until one patient's duration, or the sample's size, decides the result.
+func (attempt *Attempt) computeMinTrainingTime(requestedTime time.Duration) time.Duration {
+	shortest, _ := attempt.feed.computeTrainingWindow()
+	// A late trainer that sees the sample is charged for noise, so it needs all that it has declared.
+	if attempt.IsSampleVisible() {
+		return cmp.Or(attempt.timing.TrainingTime, shortest/2)
+	}
+	// A round of the recommended duration ends within half of the first value. An honest aggregator leaves shortest/2, less the
+	// time in transit.
+	return min(2*requestedTime/RecommendedTimeFactor, 2*shortest/5)
 }
 
 // isShortened reports whether an absent client or a slow download took training time, so that lateness is no fault of the trainer.

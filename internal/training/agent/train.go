@@ -12,6 +12,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/model"
 )
 
+var errInterrupted = fmt.Errorf("%w: the context of AddGradients or AddEvaluatedPatients ended with unfinished patients", ErrTrainerTooSlow)
+
 // Trainer adds the gradients of update's patients, taken at model.
 type Trainer func(ctx context.Context, model *model.Model, update *Update) error
 
@@ -19,7 +21,9 @@ type Trainer func(ctx context.Context, model *model.Model, update *Update) error
 type trainerState struct {
 	// lateCount is the number of dropouts that have raised the default training time.
 	lateCount atomic.Int32
-	failures  failureMonitor
+	// hasSucceeded is set by the first update of several patients that is kept.
+	hasSucceeded atomic.Bool
+	failures     failureMonitor
 	// runningCalls maps a patient.Index to a chan struct{}, which is closed when the patient's call of AddGradients or
 	// AddEvaluatedPatients returns.
 	runningCalls sync.Map
@@ -82,8 +86,14 @@ func (update *Update) endTraining(trainerErr error, isLate bool) error {
 	if isLate {
 		trainerErr = progress.checkDeadline(update.schedule)
 	}
-	if !attempt.IsSampleVisible() {
-		trainerErr = cmp.Or(trainerErr, progress.checkFailures(nonFiniteCount))
+	if progress.isInterrupted && !isLate && progress.countUnfinished() > 0 {
+		trainerErr = cmp.Or(trainerErr, errInterrupted)
+	}
+	if !attempt.IsSampleVisible() && !attempt.trainer.hasSucceeded.Load() {
+		trainerErr = cmp.Or(trainerErr, progress.checkFailures())
+	}
+	if trainerErr == nil && progress.patientCount > 1 {
+		attempt.trainer.hasSucceeded.Store(true)
 	}
 	if trainerErr != nil && update.accumulator != nil {
 		update.accumulator.Reset()

@@ -171,6 +171,14 @@ func (update *Update) AddFailures(patients []patient.Index) error {
 	})
 }
 
+// AddNonFiniteResults reports patients whose result has a NaN or an infinity. They count as zero.
+func (update *Update) AddNonFiniteResults(patients []patient.Index) error {
+	return update.finishPatients(patients, len(patients), func() error {
+		update.progress.nonFiniteCount += len(patients)
+		return nil
+	})
+}
+
 // AddClippedBatch reports patients, and adds the sum of the clipped gradients of those of them who are sampled.
 func (update *Update) AddClippedBatch(patients []patient.Index, gradientSum []float64) error {
 	if err := update.attempt.checkRoundKind(false); err != nil {
@@ -273,7 +281,8 @@ func (update *Update) acquireAccumulators() (err error) {
 }
 
 // countNonFiniteResults requires mutex. It includes the unsampled patients.
-func (update *Update) countNonFiniteResults() (count int) {
+func (update *Update) countNonFiniteResults() int {
+	count := update.progress.nonFiniteCount
 	for _, sum := range []*quantization.Accumulator{update.accumulator, update.unsampledSum} {
 		if sum != nil {
 			count += sum.GetNonFiniteCount()

@@ -25,6 +25,7 @@ from pomona._weights import (
     get_trainable_parameters,
     split_tensors,
 )
+from pomona._worker import NON_FINITE_CAUSE
 
 # By token, the patient's value of each attribute of the study's `evaluation.group_by`.
 Groups = Mapping[str, Mapping[str, str]]
@@ -128,7 +129,10 @@ class Session:
                 # Only the placeholder tensor is not among the model's parameters.
                 parts = [sums[name] if name in sums else np.zeros(item.size) for name, item in current.weights.items()]
                 current._add_clipped_sum(ledger_indexes[has_result], parts)
-        current._add_failed_patients(ledger_indexes[~has_result])
+        # The weights decide which results are finite, so those must not count toward a dropout.
+        is_non_finite = outcome.causes == NON_FINITE_CAUSE
+        current._add_failed_patients(ledger_indexes[is_non_finite], "add_non_finite")
+        current._add_failed_patients(ledger_indexes[~has_result & ~is_non_finite])
 
     def _queue_warning(self, message: str, *arguments: object) -> None:
         """A record decides whether a round warns, so this neither blocks nor raises."""

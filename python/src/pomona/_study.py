@@ -197,9 +197,9 @@ class Round:
         self._send_request("add_clipped_sum", payload, patient_count=len(ledger_indexes))
         self._added_indexes += ledger_indexes.tolist()
 
-    def _add_failed_patients(self, ledger_indexes: NDArray[Any]) -> None:
+    def _add_failed_patients(self, ledger_indexes: NDArray[Any], operation: str = "add_failed") -> None:
         if len(ledger_indexes):
-            self._send_request("add_failed", ledger_indexes.astype("<u4").tobytes())
+            self._send_request(operation, ledger_indexes.astype("<u4").tobytes())
             self._added_indexes += ledger_indexes.tolist()
 
     def _count_unfinished_patients(self) -> int:

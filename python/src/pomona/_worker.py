@@ -19,7 +19,7 @@ from pomona._study import EVALUATED_ROW
 from pomona._vectorized import Failure, run_batch
 from pomona._weights import Tensors
 
-_NON_FINITE_CAUSE = "non-finite gradient"
+NON_FINITE_CAUSE = "non-finite gradient"
 _INVALID_METRICS_CAUSE = "invalid metrics"
 
 
@@ -103,7 +103,7 @@ class Worker(NamedTuple):
             is_valid, is_sampled = torch.from_numpy(causes == ""), torch.from_numpy(task.is_sampled)
             norms = total.add_batch(result.gradients, is_valid, is_sampled).numpy()
             if plan.metrics is None:
-                causes[(causes == "") & ~np.isfinite(norms)] = _NON_FINITE_CAUSE
+                causes[(causes == "") & ~np.isfinite(norms)] = NON_FINITE_CAUSE
                 channel.send_result(create_outcome(causes, norms))
                 return
         result = run_batch(plan.metrics, False, weights, columns, BatchStreams(task.key, task.stream_ids.tolist()))
@@ -121,7 +121,7 @@ class Worker(NamedTuple):
             if not cause:
                 norm = total.add_gradient(result.gradients, bool(task.is_sampled[0]))
             if not task.is_evaluation:
-                cause = cause or ("" if math.isfinite(norm) else _NON_FINITE_CAUSE)
+                cause = cause or ("" if math.isfinite(norm) else NON_FINITE_CAUSE)
                 channel.send_result(create_outcome([cause], [norm]))
                 return
         fields, cause = _call_function(self.runner.compute_metrics, patient, seed)

@@ -28,6 +28,12 @@ func (session *session) addToUpdate(request *request) error {
 			return err
 		}
 		return update.AddFailures(patients)
+	case request.Operation == "add_non_finite":
+		patients, err := session.decodePatients(request.payload)
+		if err != nil {
+			return err
+		}
+		return update.AddNonFiniteResults(patients)
 	case request.Operation == "add_evaluation" && isEvaluation:
 		return session.addEvaluation(request.payload)
 	case request.Operation == "add_evaluated_patients" && isEvaluation:

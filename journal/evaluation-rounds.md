@@ -96,6 +96,31 @@ wide: with 1,000 positives, this share tells a working model from a useless one,
 On a local cluster of four hospitals, such a study trained and evaluated a model, and a second study evaluated it 100 more times at the same noise. In two runs of that, the
 interval covered the exact AUROC 96 and 98 times, and each other figure 90 to 99 times.
 
+## An independent check
+
+A model tester who had not written this checked it against the code. **Verdict: the evaluation's sum is covered by its charge.**
+
+- **Sensitivity.** The accumulator clips a patient's segments by their joint norm and refuses overlapping ones, so the bound does not rest on the encoder. The encoder is within it anyway: 60,000 patients
+  with NaN, infinite and extreme values, up to 200,000 rows and 64 attributes had a squared norm of at most 1 + 1e-9.
+- **One mechanism.** The agent and the trustee each derive it from the approved bytes and the round's number, and refuse another context. The ledger reserves by `CurrentRound` in the state machine, where
+  it also applies the study's limit, and the commit uses the survivors' noise. The agent's account uses the same mechanism.
+- **Release.** The report is a function of the dithered sum and the specification. The 32 empty coordinates get the same noise as the rest, because it is added after the rotation.
+- **Real processes.** Four studies made 120 evaluations of 14,000 patients by sex, with 12 dropouts and four aggregators killed around their commits. Each round was charged once, and the spend equalled a
+  separate calculation to six digits, also at the hospital that dropped out. The noise was 9.15 where 9.49 was expected (standard error 0.65). Against figures computed in NumPy, the
+  AUROC's coverage was 95.6% of 360, and the others' 93.3% to 98.1%.
+- **Other data.** With 1,000 repeats each of rare, inverted, saturated, nearly constant and multi-row scores, no figure's coverage was below 93.4%. At a share of 1/150 and 14,000 patients, an outcome of 1% gives no AUROC in 88% of rounds.
+- **Version 3.** Its trustees refuse to sign, which aborts the attempt before a charge, and three upgraded ones suffice. Its [aggregators](bugs/evaluation-study-stays-on-old-aggregator.md),
+  [study list](bugs/evaluation-study-fails-old-list.md) and [model list](bugs/evaluation-noise-shown-as-zero.md) needed fixes.
+
+The default layout wastes little, and was left as it is:
+
+| Change | The AUROC's half-width, from 0.119 | Cost |
+| --- | --- | --- |
+| 256, 128 or 64 bins | 0.116, 0.115, 0.129 (measured) | Coarser bins widen it when the noise is low |
+| No count or clamped-loss coordinate | About 0.113 (computed) | Loses a figure, and the loss's denominator |
+| The whole norm for the histogram | About 0.085 (computed) | Loses every other figure |
+| 512 empty coordinates | 0.115 (computed) | Shows the roster's ratio four times as exactly |
+
 ## Encoding cost
 
 The first encoder returned the whole vector. With 64 groups and 1,024 bins that took about 300 µs for each patient, and a real round missed its deadline. A patient is in only one

@@ -56,7 +56,7 @@ type evaluationResult struct {
 	Accuracy     *float64 `json:"accuracy,omitempty"`
 	AUROC        *float64 `json:"auroc,omitempty"`
 	PatientCount float64  `json:"patient_count"`
-	// A study of format_version 1 has Noise, and any other has Figures.
+	// A study of format_version 1 has no Figures.
 	Noise   float64       `json:"noise,omitempty"`
 	Figures figureResults `json:"figures,omitempty"`
 }

@@ -524,14 +524,14 @@ type Evaluation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Loss     float64                `protobuf:"fixed64,1,opt,name=loss,proto3" json:"loss,omitempty"`
 	Accuracy *float64               `protobuf:"fixed64,2,opt,name=accuracy,proto3,oneof" json:"accuracy,omitempty"`
-	// In a study of format_version 1, also unset if the noised count of either label is too small for its noise, or if the
+	// Also unset if the noised count of either label is too small for its noise. In a study of format_version 1, also if the
 	// bins are too coarse for the predictions.
 	Auroc *float64 `protobuf:"fixed64,3,opt,name=auroc,proto3,oneof" json:"auroc,omitempty"`
 	// The noised number of sampled patients, at least 1.
 	PatientCount float64 `protobuf:"fixed64,4,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
-	// Only in a study of format_version 1: the approximate standard deviation of
-	// the noise in accuracy, and in loss divided by max_loss. Except for the
-	// operator and auditors, it assumes one client at each hospital.
+	// The approximate standard deviation of the noise in accuracy, and in loss
+	// divided by max_loss. In a study of format_version 1 it assumes one client at
+	// each hospital, except for the operator and auditors.
 	Noise float64 `protobuf:"fixed64,5,opt,name=noise,proto3" json:"noise,omitempty"`
 	// From format_version 2: the values above and others, with their intervals.
 	Figures       *EvaluationFigures `protobuf:"bytes,6,opt,name=figures,proto3" json:"figures,omitempty"`

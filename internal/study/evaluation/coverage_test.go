@@ -253,7 +253,21 @@ func TestResultsDependOnTheRosterOnlyThroughTheNoisedSum(t *testing.T) {
 	sum := encodeRound(t, spec, 1, loadPatients(t)[:100]).drawSum(t)
 	metrics, report := evaluation.DecodeSum(spec.StudySpec, sum)
 	otherMetrics, otherReport := evaluation.DecodeSum(spec.StudySpec, quantization.Sum{Gradient: sum.Gradient})
-	if metrics.Noise != 0 || metrics.String() != otherMetrics.String() || report.String() != otherReport.String() {
+	if metrics.String() != otherMetrics.String() || report.String() != otherReport.String() {
 		t.Errorf("metrics are %v with the roster's deviation, and %v without it", metrics, otherMetrics)
+	}
+}
+
+// A reader of version 3 has no intervals. It prints noise after the accuracy, and trusts an AUROC that is set.
+func TestPlainMetricsShowTheirNoise(t *testing.T) {
+	spec := newStudy(4, nil)
+	metrics, _ := evaluation.DecodeSum(spec.StudySpec, encodeRound(t, spec, 1, loadPatients(t)).drawSum(t))
+	accuracy := metrics.Figures.Accuracy
+	if ratio := (accuracy.Upper - accuracy.Lower) / metrics.Noise; ratio < 3.5 || ratio > 4.5 || metrics.Auroc == nil {
+		t.Errorf("metrics are %v, expected an AUROC, and noise of a quarter of the accuracy's interval", metrics)
+	}
+	pureNoise := quantization.Sum{Gradient: slices.Repeat([]float64{1}, spec.GetEvaluationMechanism().ParameterCount)}
+	if metrics, _ = evaluation.DecodeSum(spec.StudySpec, pureNoise); metrics.Auroc != nil || metrics.Noise < 0.2 {
+		t.Errorf("metrics of pure noise are %v, expected no AUROC, and noise of at least 0.2", metrics)
 	}
 }

@@ -34,10 +34,12 @@ func DecodeSum(spec *pomonav1.StudySpec, sum quantization.Sum) (*pomonav1.Evalua
 
 	figures := report.Groups[0].Figures
 	metrics := &pomonav1.Evaluation{Loss: figures.Loss.Value, PatientCount: max(figures.PatientCount.Value, 1), Figures: figures}
+	// A reader that uses no intervals must not take these values for exact ones.
+	metrics.Noise = estimateDeviation(figures.Loss) / spec.Evaluation.MaxLoss
 	if figures.Accuracy != nil {
-		metrics.Accuracy = new(figures.Accuracy.Value)
+		metrics.Accuracy, metrics.Noise = new(figures.Accuracy.Value), max(metrics.Noise, estimateDeviation(figures.Accuracy))
 	}
-	if figures.Auroc != nil {
+	if figures.Auroc != nil && figures.Auroc.Upper-figures.Auroc.Lower < 1 {
 		metrics.Auroc = new(figures.Auroc.Value)
 	}
 	return metrics, report

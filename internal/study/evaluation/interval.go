@@ -67,6 +67,11 @@ func estimateFraction(part, rest noisedSum) *pomonav1.Estimate {
 	return estimateRatio(part, part.addIndependent(rest), part.variance, unitRange)
 }
 
+// estimateDeviation returns the standard deviation that the interval's longer side implies, since the other may be clamped.
+func estimateDeviation(estimate *pomonav1.Estimate) float64 {
+	return max(estimate.Upper-estimate.Value, estimate.Value-estimate.Lower) / intervalDeviations
+}
+
 // scaleEstimate returns offset + factor × estimate, for a positive factor.
 func scaleEstimate(estimate *pomonav1.Estimate, factor, offset float64) *pomonav1.Estimate {
 	return &pomonav1.Estimate{

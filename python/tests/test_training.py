@@ -196,7 +196,8 @@ def test_recurrent_model_trains_and_evaluates_multiclass(cluster: DevCluster) ->
 
     def train_hospital(hospital: int) -> None:
         arguments = copy.deepcopy(model), TensorDataset(inputs, targets), tokens[hospital], loss_function
-        train_model("recurrent", *arguments, vectorize=hospital % 2 == 0, socket_path=cluster.get_socket_path(hospital))
+        options = {"training_seconds": 4, "socket_path": cluster.get_socket_path(hospital)}
+        train_model("recurrent", *arguments, vectorize=hospital % 2 == 0, **options)
 
     run_hospitals(train_hospital)
     losses = [loss_function(model(inputs[[row]]), targets[[row]]) for row in range(50)]
@@ -253,8 +254,8 @@ def test_evaluation_round_measures_held_out_rows(cluster: DevCluster) -> None:
         unused = TensorDataset(torch.zeros(50, 40), torch.zeros(50, 1))
         held_out = {"evaluation_dataset": TensorDataset(inputs, labels), "evaluation_tokens": tokens[hospital][50:] * 2}
         arguments = copy.deepcopy(model), unused, tokens[hospital][:50], loss_function
-        socket_path = cluster.get_socket_path(hospital)
-        train_model("evaluation", *arguments, **held_out, socket_path=socket_path, vectorize=hospital % 2 == 0)
+        options = {"training_seconds": 4, "socket_path": cluster.get_socket_path(hospital)}
+        train_model("evaluation", *arguments, **held_out, **options, vectorize=hospital % 2 == 0)
 
     run_hospitals(evaluate_hospital)
     metrics = cluster.run_command("researcher", "model", "list", "evaluation")["models"][-1]["evaluation"]
@@ -275,14 +276,27 @@ def test_patient_whose_rows_raise_counts_as_zero(cluster: DevCluster) -> None:
 
     def train_hospital(hospital: int) -> pomona.StudyResult:
         arguments = copy.deepcopy(model), TensorDataset(inputs, targets), tokens[hospital], loss_function
-        socket_path = cluster.get_socket_path(hospital)
-        return train_model("invalid-label", *arguments, socket_path=socket_path, vectorize=hospital % 2 == 0)
+        options = {"training_seconds": 4, "socket_path": cluster.get_socket_path(hospital)}
+        return train_model("invalid-label", *arguments, **options, vectorize=hospital % 2 == 0)
 
     assert run_hospitals(train_hospital) == [pomona.StudyResult("study_ended", 2)] * HOSPITAL_COUNT
     expected = HOSPITAL_COUNT * 28 * compute_clipped_gradient(model, loss_function(model(inputs[1]), targets[1]), 1)
     assert (1000 * download_step(cluster, "invalid-label", model) - expected).abs().max() < NOISE_BOUND
     metrics = list_attempts(cluster, "invalid-label")[-1]["evaluation"]
     assert metrics["patient_count"] == pytest.approx(HOSPITAL_COUNT * 28, abs=2 * NOISE_BOUND)
+
+
+def test_gradients_that_are_not_finite_cause_no_dropout(cluster: DevCluster) -> None:
+    model, tokens = nn.Linear(1, 1), enroll_new_patients(cluster, 20)
+    cluster.create_study("overflow", get_trainable_parameters(model), SETTINGS)
+
+    def train_hospital(hospital: int) -> pomona.StudyResult:
+        patients = dict.fromkeys(tokens[hospital], torch.tensor([torch.inf if hospital == 0 else 1.0]))
+        options = {"training_seconds": 3, "socket_path": cluster.get_socket_path(hospital)}
+        return train_study("overflow", model, patients, lambda model, x: model(x), examples=[torch.ones(1)], **options)
+
+    run_hospitals(train_hospital)
+    assert [event["charged_count"] for event in list_attempts(cluster, "overflow")] == [80]
 
 
 def count_used_rounds(cluster: DevCluster, study: str) -> int:
@@ -372,7 +386,7 @@ def test_train_study_evaluates_groups_and_the_clipped_fraction(cluster: DevClust
             "vectorize": hospital % 2 == 0,
             "examples": records[:1],
         }
-        options |= {"patients": patients, "socket_path": cluster.get_socket_path(hospital)}
+        options |= {"patients": patients, "training_seconds": 4, "socket_path": cluster.get_socket_path(hospital)}
         train_study("groups", model, compute_loss=compute_loss, **options | changes)
 
     token = tokens[0][0]

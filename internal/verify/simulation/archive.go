@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -99,12 +100,14 @@ type Restore struct {
 	*replay.Result
 	// CommandCounts has, for each group, how many of its committed commands the archive had.
 	CommandCounts []int
+	// IsDamaged is set if every copy of one object was unreadable, and the restore has not refused.
+	IsDamaged bool
 	// MaxUnarchivedBillionths is the highest share that has been configured.
 	MaxUnarchivedBillionths uint64
 }
 
 // RestoreArchive fences each location in turn, restores the ledger, and passes the result to done. That is nil if a group
-// has no snapshot yet. The nodes run on, as an old majority that never stops, until [Simulation.RemoveFences].
+// has no snapshot yet, or if the restore has refused an archive that this call has damaged. The nodes run on, as an old majority that never stops, until [Simulation.RemoveFences].
 func (simulation *Simulation) RestoreArchive(done func(*Restore)) {
 	var delay time.Duration
 	for _, fenced := range simulation.archive.stored.Locations {
@@ -112,12 +115,44 @@ func (simulation *Simulation) RestoreArchive(done func(*Restore)) {
 		delay += simulation.DrawDuration(0, 100*time.Millisecond)
 	}
 	simulation.Schedule(delay, func() {
+		isDamaged, repair := simulation.damageObject()
 		restore, err := simulation.replayArchive(context.Background())
+		if repair(); isDamaged && (errors.Is(err, archive.ErrIncomplete) || repository.IsDamage(err)) {
+			simulation.IncrementCounter("restore/damage_refused")
+			restore, err = nil, nil
+		} else if isDamaged && restore != nil {
+			simulation.IncrementCounter("restore/damage_tolerated")
+			restore.IsDamaged = true
+		}
 		simulation.logger.Info("restored", "error", err)
 		if simulation.Fail(err); err == nil {
 			done(restore)
 		}
 	})
+}
+
+// damageObject may overwrite a late segment or a snapshot, in some locations, until repair is called. isDamaged is set if
+// no copy is left.
+func (simulation *Simulation) damageObject() (isDamaged bool, repair func()) {
+	collection, locations := drawElement(simulation, []string{"log-0", "log-0", "snapshots-0"}), simulation.archive.locations
+	names := slices.Sorted(maps.Keys(drawElement(simulation, locations).objectsByCollection[collection]))
+	if len(names) == 0 || simulation.DrawChance(0.6) {
+		return false, func() {}
+	}
+	name, originals := drawElement(simulation, names[max(0, len(names)-15):]), map[*location][]byte{}
+	isDamaged = true
+	for _, damaged := range locations {
+		if object := damaged.objectsByCollection[collection][name]; object != nil && simulation.DrawChance(0.8) {
+			originals[damaged], damaged.objectsByCollection[collection][name] = object, object[:len(object)-1]
+		} else if object != nil {
+			isDamaged = false
+		}
+	}
+	return isDamaged, func() {
+		for damaged, object := range originals {
+			damaged.objectsByCollection[collection][name] = object
+		}
+	}
 }
 
 // RemoveFences lets the run continue on the original ledger, for which the restore was then an outage of every location.
@@ -140,10 +175,10 @@ func (simulation *Simulation) replayArchive(ctx context.Context) (*Restore, erro
 	ledger, err := replay.Replay(ctx, source, state.Layout, 1)
 	coverage := source.GetCoverage()
 	if err := errors.Join(append(coverage.Missing, err)...); err != nil {
-		return nil, fmt.Errorf("the restore of an intact archive has failed: %w", err)
+		return nil, fmt.Errorf("the restore has failed: %w", err)
 	}
 	result, err := ledger.Restore(ctx, replay.Plan{RestoreID: "restored", UnarchivedBillionths: coverage.UnarchivedBillionths, Secret: make([]byte, 32)})
-	return &Restore{result, source.commandCounts, state.maxBillionths}, err
+	return &Restore{Result: result, CommandCounts: source.commandCounts, MaxUnarchivedBillionths: state.maxBillionths}, err
 }
 
 // checkedSource removes the checker's additions from snapshots and logs, and requires them to be a prefix of the history.

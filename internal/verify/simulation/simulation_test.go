@@ -169,7 +169,7 @@ func TestArchiveRestoresEveryGroupUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeArchiveConfig, `
 		fault/location_hangs fault/location_refuses archive/backfilled archive/cost_counted archive/cost_waited archive/entries_dropped
 		archive/pruned archive/result_expired archive/result_released archive/snapshot_bridges_hole
-		restore/earlier_snapshot restore/hold_charged restore/hold_settled restore/merge_unfinished restore/merged_afterwards restore/round_skipped restore/study_rewound`)
+		restore/damage_refused restore/damage_tolerated restore/earlier_snapshot restore/hold_charged restore/hold_settled restore/merge_unfinished restore/merged_afterwards restore/round_skipped restore/study_rewound`)
 }
 
 func TestSeedDeterminesRun(t *testing.T) {

@@ -77,8 +77,9 @@ func (restored *restoredLedger) findRemainingUnits(enrolled *patientAccount) (un
 
 // checkExcess requires that the restore has charged an unmerged patient at most the true spend, the share, and each hold
 // of which the archive has neither the end nor the decision. A snapshot lacks a decision that the shard had confirmed.
+// Damage that loses no acknowledged call may lose decisions.
 func (restored *restoredLedger) checkExcess() error {
-	if restored.compareExcess(func(*hold) bool { return false }) == nil {
+	if restored.restore.IsDamaged || restored.compareExcess(func(*hold) bool { return false }) == nil {
 		return nil
 	}
 	// This reads the archive again for each hold, so it comes second.

@@ -102,8 +102,8 @@ type Restore struct {
 	CommandCounts []int
 	// IsDamaged is set if every copy of one object was unreadable, and the restore has not refused.
 	IsDamaged bool
-	// MaxUnarchivedBillionths is the highest share that has been configured.
-	MaxUnarchivedBillionths uint64
+	// ChargedBillionths is the share that the restore has charged, and MaxUnarchivedBillionths the highest that has been configured.
+	ChargedBillionths, MaxUnarchivedBillionths uint64
 }
 
 // RestoreArchive fences each location in turn, restores the ledger, and passes the result to done. That is nil if a group
@@ -178,7 +178,9 @@ func (simulation *Simulation) replayArchive(ctx context.Context) (*Restore, erro
 		return nil, fmt.Errorf("the restore has failed: %w", err)
 	}
 	result, err := ledger.Restore(ctx, replay.Plan{RestoreID: "restored", UnarchivedBillionths: coverage.UnarchivedBillionths, Secret: make([]byte, 32)})
-	return &Restore{Result: result, CommandCounts: source.commandCounts, MaxUnarchivedBillionths: state.maxBillionths}, err
+	return &Restore{
+		Result: result, CommandCounts: source.commandCounts, ChargedBillionths: coverage.UnarchivedBillionths, MaxUnarchivedBillionths: state.maxBillionths,
+	}, err
 }
 
 // checkedSource removes the checker's additions from snapshots and logs, and requires them to be a prefix of the history.

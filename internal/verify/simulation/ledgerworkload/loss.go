@@ -7,6 +7,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
 	"github.com/pomona-consortium/pomona/internal/verify/simulation"
@@ -19,6 +20,7 @@ var layout = sharding.Layout{ShardCount: shardCount, DecisionGroupCount: decisio
 func MakeArchiveConfig(seed uint64) simulation.Config {
 	config := MakeMergeConfig(seed)
 	losing := &lossWorkload{mergeWorkload: config.Workload.(mergeWorkload), positionsByCommand: map[groupCommand]int{}}
+	losing.admissionsByID = map[admissionID]*admission{}
 	losing.loss, config.Workload, config.FaultDuration = losing, losing, 15*time.Second
 	config.Archive = &simulation.ArchiveConfig{Layout: layout}
 	for groupID := range uint32(len(config.Groups)) {
@@ -47,6 +49,7 @@ type lossWorkload struct {
 	positionsByCommand map[groupCommand]int
 	// promisedCommands are those whose answer tells a caller that no restore undoes them.
 	promisedCommands []groupCommand
+	admissionsByID   map[admissionID]*admission
 	// knownPatients are those whose enrollment an answer has shown.
 	knownPatients []*patientAccount
 	// mergedPairs have the kept token and the duplicate of each acknowledged merge.
@@ -57,6 +60,38 @@ type lossWorkload struct {
 type groupCommand struct {
 	groupID uint32
 	command string
+}
+
+// admissionID names a shard's hold, or a direct transaction's admitted set in its decision group.
+type admissionID struct {
+	groupID uint32
+	opened  *transaction
+}
+
+// admission lets a caller use patients once isAnswered is set. position is that of the command that made it.
+type admission struct {
+	position   int
+	isAnswered bool
+}
+
+// findAdmission returns nil unless the result shows admitted patients.
+func (workload *lossWorkload) findAdmission(groupID uint32, encodedCommand, encodedResult []byte) *admission {
+	id := admissionID{groupID: groupID}
+	switch command := mustUnmarshal(encodedCommand, getCommandType(groupID)).(type) {
+	case *statev1.ShardCommand:
+		if result := mustUnmarshal(encodedResult, &statev1.ShardResult{}); command.GetReserve() != nil && len(result.AdmittedPatientSet) > 0 {
+			id.opened = workload.account.groups[command.GetReserve().Id.DecisionGroup].transactions[command.GetReserve().Id.Sequence]
+		}
+	case *statev1.DecisionCommand:
+		if result := mustUnmarshal(encodedResult, &statev1.DecisionResult{}); result.Error == nil &&
+			result.Outcome.GetState() == stateReserved && result.Outcome.GetTransaction() != nil {
+			id.opened = workload.account.groups[groupID-shardCount].findTransaction(decision.MakeSubject(result.Outcome))
+		}
+	}
+	if id.opened != nil && workload.admissionsByID[id] == nil {
+		workload.admissionsByID[id] = &admission{position: workload.commandCounts[groupID]}
+	}
+	return workload.admissionsByID[id]
 }
 
 func (workload *lossWorkload) Start(run *simulation.Simulation) {
@@ -103,6 +138,9 @@ func (workload *lossWorkload) CheckCommand(groupID uint32, command, result []byt
 		workload.positionsByCommand[applied] = position
 	}
 	err := workload.mergeWorkload.CheckCommand(groupID, command, result, machine)
+	if err == nil && !isVersionCommand(command) {
+		workload.findAdmission(groupID, command, result)
+	}
 	for _, held := range workload.account.holds {
 		if held.endPosition == 0 && held.opened.holds[held.shard] != held {
 			held.endPosition = position
@@ -126,7 +164,7 @@ func isPromise(groupID uint32, encodedCommand, encodedResult []byte) bool {
 	return false
 }
 
-// observeAnswers returns done, preceded by the recording of a promise. workload may be nil.
+// observeAnswers returns done, preceded by the recording of a promise or an admission. workload may be nil.
 func (workload *lossWorkload) observeAnswers(groupID uint32, command []byte, done func([]byte, error)) func([]byte, error) {
 	if workload == nil {
 		return done
@@ -134,6 +172,10 @@ func (workload *lossWorkload) observeAnswers(groupID uint32, command []byte, don
 	return func(result []byte, err error) {
 		if err == nil && isPromise(groupID, command, result) {
 			workload.promisedCommands = append(workload.promisedCommands, groupCommand{groupID, string(command)})
+		} else if err == nil {
+			if answered := workload.findAdmission(groupID, command, result); answered != nil {
+				answered.isAnswered = true
+			}
 		}
 		done(result, err)
 	}

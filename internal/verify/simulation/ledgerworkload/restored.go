@@ -117,7 +117,9 @@ func (restored *restoredLedger) compareExcess(isDiscarded func(*hold) bool) erro
 // checkPromises compares the restored ledger with all that the original one has done, also since the fence. It then
 // continues on the restored one.
 func (restored *restoredLedger) checkPromises() error {
-	for _, check := range []func() error{restored.checkAnswers, restored.checkStudies, restored.checkPersons, restored.checkTransactions} {
+	for _, check := range []func() error{
+		restored.checkAnswers, restored.checkShare, restored.checkStudies, restored.checkPersons, restored.checkTransactions,
+	} {
 		if err := check(); err != nil {
 			return fmt.Errorf("after a restore of %v commands: %w", restored.restore.CommandCounts, err)
 		}
@@ -137,6 +139,25 @@ func (restored *restoredLedger) checkAnswers() error {
 		result := mustUnmarshal(restored.machines[sharding.MakeShardID(patient.GetShard(known.index))].Query(query), &statev1.ShardResult{})
 		if resolved := result.GetResolution(); len(resolved.GetUnknownPositions()) > 0 || !slices.Equal(resolved.GetPatientIndexes(), []uint32{known.index}) {
 			return fmt.Errorf("a caller has index %#x, and its token resolves to {%v}", known.index, result)
+		}
+	}
+	return nil
+}
+
+// checkShare requires that the charged share covers the answered admissions that the archive lacks: those of each shard, and
+// those of all decision groups together. A commit never waits, so each may become a charge. The check of the balances
+// alone would rarely find a violation, because the holds that a restore charges in full hide it.
+func (restored *restoredLedger) checkShare() error {
+	for policyID, capacity := range capacityUnits {
+		var unitsByGroup [shardCount + 1]uint64
+		for id, made := range restored.admissionsByID {
+			if made.isAnswered && made.position > restored.restore.CommandCounts[id.groupID] {
+				unitsByGroup[min(id.groupID, shardCount)] += id.opened.reservedUnits[policyID]
+			}
+		}
+		if shareUnits := capacity * restored.restore.ChargedBillionths / archive.BillionthsPerShare; slices.Max(unitsByGroup[:]) > shareUnits {
+			return fmt.Errorf("the shards and then the decision groups have answered unarchived costs of %v under policy %d, and the share is %d",
+				unitsByGroup, policyID, shareUnits)
 		}
 	}
 	return nil

@@ -47,6 +47,7 @@ var (
 		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
 	archiveSimulation = newTestCheck(
 		"the archive simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestArchive", "-seeds=99")
+	gateTests    = newTestCheck("a gate test", "../../archive", `--- FAIL: \w+`, "-test.run=Gate")
 	replicaTests = newTestCheck("a replica test", "../../replication/replica", `--- FAIL: \w+`, "-test.run=^Test", "-test.failfast")
 	shardTests   = newTestCheck("a shard test", "../../ledger/state/budget", `--- FAIL: \w+`, "-test.run=^TestLaterCommands")
 	trusteeTests = newTestCheck("a trustee test", "../../training/trustee", `--- FAIL: \w+`, "-test.run=^TestTrusteeReveals")
@@ -136,7 +137,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 		t.Parallel()
 		for _, check := range []check{
 			benchmarkRun, reconciliation, trusteeTests, replicaTests, replicationSimulation, ledgerSimulation, mergeSimulation,
-			archiveSimulation, disasterTest,
+			archiveSimulation, gateTests, disasterTest,
 		} {
 			if violation := check.findViolation(t, ""); violation != "" {
 				t.Errorf("%s fails without a defect: %s", check.name, violation)

@@ -121,7 +121,7 @@ func (workload *lossWorkload) restoreLedger() {
 			restored = openRestoredLedger(workload, restore)
 			run.Fail(restored.checkExcess())
 		}
-		run.Schedule(run.DrawDuration(0, 2500*time.Millisecond), func() {
+		run.Schedule(run.DrawDuration(0, []time.Duration{time.Second, 6 * time.Second}[run.Random.IntN(2)]), func() {
 			if restored != nil {
 				run.Fail(restored.checkPromises())
 			}

@@ -1,0 +1,72 @@
+# Checking the restore against the lost disks
+
+## The problem
+
+The archive's and the restore's own tests stop the ledger at points that their authors chose. The guarantees are about every moment: no
+acknowledged call is lost, no spend is understated, the excess is bounded, and no version names two models. A model tester that had written neither part
+built two checks: one on real processes, and one in the simulation.
+
+## Where the truth comes from
+
+| Option | Result |
+| --- | --- |
+| The clients' record alone | It does not know whether an unanswered commit took effect, or whom a round charged. Kept as a second lower bound. |
+| Parsing the lost disks | It would share the storage code's mistakes, and depend on its format. |
+| Starting the lost disks at other addresses, where every location refuses | Chosen. Reads work during an outage of the archive, so the public API gives the truth in about 1 s, and the copy cannot write to the archive. |
+
+The aggregators are paused while the restored ledger is read, and then resume with the rounds that they have in memory.
+
+## What "the holds then open" means
+
+A restore sees the end of the archived log, not the instant of the loss. A hold that ended between the two is open to it, and is charged in full.
+So the bound is the true spend, plus the share, plus the uncharged part of each hold whose outcome the restored ledger lacks. That part is the whole cost of a
+released hold, and for a committed round the difference between its reserved and actual cost, here 15.6 against 11.1.
+
+That rule alone would excuse a restore that lost every outcome. So the test also measures the age of the oldest acknowledged end that a restore
+lacks, from the moment that the first node was killed or the archive cut off, and allows 3 s. It counts apart the persons whose bound needs those holds:
+4% to 6% of them, and 12% when the ledger ran on without any location. **With only the holds open at the instant of the loss, the bound is
+false for them.** No archive that lets a release be answered without a wait can meet that reading.
+
+## Results on real processes
+
+`make disaster-test`, seed 1, seven deployments at a time, on 32 shared cores with a load average of 45 to 145. Three nodes, four shards, three periodic studies with a
+period of 2 s, and a snapshot every 2 s, so that snapshots and pruning coincide with the losses. Each deployment is restored five times in a row.
+
+RESULTS
+
+## Results in the simulation
+
+SIMULATION
+
+**Seed 71 found an overcharge.** A decision group discards a decision once the shard confirms it. The restore kept the discarded ones while it replayed the log, but not those
+that the group's newest snapshot had already discarded. If the shard's archived log ended before the settlement, the hold was charged in full although the transaction read as
+expired or aborted. The first 250 real losses never showed it.
+
+| Option | Result |
+| --- | --- |
+| Confirm a settlement only once the shard has archived it | Complete, but the queues would grow during an outage, and settlement would depend on the archive. |
+| Always start a decision group from its older snapshot | Doubles its replay. |
+| Replay it again from the older snapshot, only if a shard's position is before the newer one's | Chosen. It ran in 43 of 1,076 simulated restores. |
+
+In 3 of those 1,076, the log after the older snapshot lacked the decision too, and the hold was still charged in full. The check allows exactly that case, after
+reading the archive itself.
+
+## Seeded defects
+
+21 defects, in the fence, the gate, the rules, the pruning and the restore. The simulation reports 17, the real processes 3, and a unit test of the gate 1.
+
+**The balances alone missed four defects of the share,** such as a gate that forgets its costs at each write. An undercharge shows only if one patient has
+most of a shard's unarchived cost, commits it, and has no other hold that the restore charges in full. The simulation now also sums the answered reservations that
+the archive lacks, and compares that with the share that the restore has charged. That finds three of the four. The fourth, a new leader that ignores its
+predecessor's costs, needs a node that leads twice within one outage, which 99 seeds do not draw.
+
+## Wrong guesses
+
+- I expected an acknowledged commit of a sampled transaction to survive. Only its reservation waits for the archive, which is enough, because the restore charges it in full.
+- I expected no excess from a round that the lost ledger had committed. It reserves for the most dropouts, and commits less.
+- I waited for a budget to stop being provisional. That of an interrupted merge stays so until the merge is repeated.
+
+## Not covered
+
+A directory that hangs, since that needs a file system of its own; a bucket that hangs is covered. NFS. The loss of one location together with the ledger. In the
+simulation, the archiver's loop is a second copy of the product's, around the product's gates, writer, rules and objects.

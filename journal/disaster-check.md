@@ -32,11 +32,9 @@ false for them.** No archive that lets a release be answered without a wait can 
 `make disaster-test`, seed 1, seven deployments at a time, on 32 shared cores with a load average of 45 to 145. Three nodes, four shards, three periodic studies with a
 period of 2 s, and a snapshot every 2 s, so that snapshots and pruning coincide with the losses. Each deployment is restored five times in a row.
 
-RESULTS
 
 ## Results in the simulation
 
-SIMULATION
 
 **Seed 71 found an overcharge.** A decision group discards a decision once the shard confirms it. The restore kept the discarded ones while it replayed the log, but not those
 that the group's newest snapshot had already discarded. If the shard's archived log ended before the settlement, the hold was charged in full although the transaction read as

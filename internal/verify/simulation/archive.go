@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,12 +43,14 @@ type archiveState struct {
 	// billionths is max_unarchived_share, and maxBillionths its highest value so far.
 	billionths, maxBillionths uint64
 	snapshotInterval          time.Duration
+	// isBridge marks the snapshots that no earlier one and its log can replace, by [formatSnapshotPrefix].
+	isBridge map[string]bool
 	// operationStops ends the coroutines of the operations in progress.
 	operationStops map[*error]func()
 }
 
 func (simulation *Simulation) createArchive() {
-	state := &archiveState{ArchiveConfig: simulation.config.Archive, operationStops: map[*error]func(){}}
+	state := &archiveState{ArchiveConfig: simulation.config.Archive, isBridge: map[string]bool{}, operationStops: map[*error]func(){}}
 	simulation.archive, state.stored.Key = state, getArchiveKey()
 	state.snapshotInterval = drawElement(simulation, []time.Duration{4 * time.Second, time.Hour})
 	for id := range drawElement(simulation, []uint64{1, 2, 2}) {
@@ -115,9 +118,9 @@ func (simulation *Simulation) RestoreArchive(done func(*Restore)) {
 		delay += simulation.DrawDuration(0, 100*time.Millisecond)
 	}
 	simulation.Schedule(delay, func() {
-		isDamaged, repair := simulation.damageObject()
+		isDamaged, mayRefuse, repair := simulation.damageObject()
 		restore, err := simulation.replayArchive(context.Background())
-		if repair(); isDamaged && (errors.Is(err, archive.ErrIncomplete) || repository.IsDamage(err)) {
+		if repair(); mayRefuse && (errors.Is(err, archive.ErrIncomplete) || repository.IsDamage(err)) {
 			simulation.IncrementCounter("restore/damage_refused")
 			restore, err = nil, nil
 		} else if isDamaged && restore != nil {
@@ -132,12 +135,12 @@ func (simulation *Simulation) RestoreArchive(done func(*Restore)) {
 }
 
 // damageObject may overwrite a late segment or a snapshot, in some locations, until repair is called. isDamaged is set if
-// no copy is left.
-func (simulation *Simulation) damageObject() (isDamaged bool, repair func()) {
+// no copy is left, and mayRefuse if other objects need not make up for it.
+func (simulation *Simulation) damageObject() (isDamaged, mayRefuse bool, repair func()) {
 	collection, locations := drawElement(simulation, []string{"log-0", "log-0", "snapshots-0"}), simulation.archive.locations
 	names := slices.Sorted(maps.Keys(drawElement(simulation, locations).objectsByCollection[collection]))
 	if len(names) == 0 || simulation.DrawChance(0.6) {
-		return false, func() {}
+		return false, false, func() {}
 	}
 	name, originals := drawElement(simulation, names[max(0, len(names)-15):]), map[*location][]byte{}
 	isDamaged = true
@@ -148,7 +151,8 @@ func (simulation *Simulation) damageObject() (isDamaged bool, repair func()) {
 			isDamaged = false
 		}
 	}
-	return isDamaged, func() {
+	prefix, _, _ := strings.Cut(name, "-")
+	return isDamaged, isDamaged && (collection == "log-0" || simulation.archive.isBridge[prefix]), func() {
 		for damaged, object := range originals {
 			damaged.objectsByCollection[collection][name] = object
 		}

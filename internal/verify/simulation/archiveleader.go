@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,7 +57,7 @@ func (simulated *simulatedArchiver) leadGroup(group *archivedGroup, running *sim
 	case !led.hasListed:
 		simulated.findParent(group, led, working)
 	case group.gate.NeedsSnapshot() || led.parent == nil || simulated.now >= led.dueTime:
-		simulated.takeSnapshot(group, led, working)
+		simulated.takeSnapshot(group, led)
 	case simulated.now >= led.modelTime:
 		led.modelTime = simulated.now + 3*time.Second
 		running.core.ReadMachine(func(machine statestore.StateMachine) {
@@ -88,31 +90,54 @@ func (simulated *simulatedArchiver) findParent(group *archivedGroup, led *leader
 	simulated.Fail(err)
 }
 
-func (simulated *simulatedArchiver) takeSnapshot(group *archivedGroup, led *leadership, working archive.Archive) {
-	if group.gate.NeedsSnapshot() && group.gate.GetRestorableIndex() > 0 {
-		simulated.IncrementCounter("archive/snapshot_bridges_hole")
-	}
+func (simulated *simulatedArchiver) takeSnapshot(group *archivedGroup, led *leadership) {
 	core := led.replica.core
 	led.isBusy = true
 	led.replica.runOnThread(func() {
 		core.OpenExport(func(export *replica.Export) {
 			defer core.CloseExport(export)
-			snapshot := &statev1.ArchiveSnapshot{
+			var pairs []*statev1.KeyValuePair
+			export.Scan(nil, func(key, value []byte) bool {
+				pairs = append(pairs, &statev1.KeyValuePair{Key: slices.Clone(key), Value: slices.Clone(value)})
+				return true
+			})
+			simulated.writeSnapshot(group, led, pairs, &statev1.ArchiveSnapshot{
 				Group: &statev1.GroupBackup{GroupId: uint32(group.id)}, Index: export.Index, TimeUnixMs: simulated.now.Milliseconds(),
 				MaxUnarchivedBillionths: max(simulated.archive.billionths, group.gate.GetBillionths()),
-			}
-			_, err := working.WriteSnapshot(context.Background(), snapshot, led.parent, func(addPair repository.AddPairFunc) (err error) {
-				export.Scan(nil, func(key, value []byte) bool {
-					err = addPair(&statev1.KeyValuePair{Key: slices.Clone(key), Value: slices.Clone(value)})
-					return err == nil
-				})
-				return err
 			})
-			simulated.Fail(err)
-			simulated.IncrementCounter("archive/snapshot")
-			simulated.countSnapshot(group, led, working, snapshot)
 		})
 	})
+}
+
+// writeSnapshot first waits until the segments have reached the snapshot's index, unless only a snapshot can.
+func (simulated *simulatedArchiver) writeSnapshot(group *archivedGroup, led *leadership, pairs []*statev1.KeyValuePair, snapshot *statev1.ArchiveSnapshot) {
+	working := simulated.selectWorkingLocations()
+	switch {
+	case !simulated.isRunning() || group.leadership != led:
+		return
+	case len(working.Locations) == 0 || !group.gate.NeedsSnapshot() && group.gate.GetRestorableIndex() < snapshot.Index:
+		simulated.Schedule(50*time.Millisecond, func() { simulated.writeSnapshot(group, led, pairs, snapshot) })
+		return
+	case group.gate.NeedsSnapshot():
+		simulated.archive.isBridge[formatSnapshotPrefix(snapshot)] = true
+		if group.gate.GetRestorableIndex() > 0 {
+			simulated.IncrementCounter("archive/snapshot_bridges_hole")
+		}
+	}
+	_, err := working.WriteSnapshot(context.Background(), snapshot, led.parent, func(addPair repository.AddPairFunc) (err error) {
+		for _, pair := range pairs {
+			err = cmp.Or(err, addPair(pair))
+		}
+		return err
+	})
+	simulated.Fail(err)
+	simulated.IncrementCounter("archive/snapshot")
+	simulated.countSnapshot(group, led, working, snapshot)
+}
+
+// formatSnapshotPrefix returns the base name of the snapshot's object, up to its nonce.
+func formatSnapshotPrefix(snapshot *statev1.ArchiveSnapshot) string {
+	return fmt.Sprintf("%d.%019d", snapshot.Group.GroupId, snapshot.Index)
 }
 
 // countSnapshot tells the gate of a snapshot that working has, once a later check finds no fence. A listed snapshot may be

@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -53,8 +54,11 @@ func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest)
 		return nil, context.DeadlineExceeded
 	}
 	status := &pomonav1.GetStatusResponse{
-		Ready: !ledger.isShardDown.Load(),
-		Nodes: []*pomonav1.NodeStatus{{Id: 1, Address: ledger.text, Zone: ledger.text, Reachable: true}},
+		Ready: !ledger.isShardDown.Load(), ClusterVersion: clusterversion.Current,
+		Nodes: []*pomonav1.NodeStatus{{Id: 1, Address: ledger.text, Zone: ledger.text, Reachable: true, Version: clusterversion.Current}},
+		Archive: &pomonav1.ArchiveSettings{
+			Version: 1, IsRequired: true, Locations: []*pomonav1.ArchiveLocation{{Name: ledger.text}, {Name: "second"}},
+		},
 	}
 	for shard := range uint32(fakeShardCount) {
 		status.Groups = append(

@@ -35,7 +35,8 @@ test: test-go test-python
 
 # Go's default runs as many packages as there are CPUs, and as many tests in each. With a cluster for
 # each test, that starves the nodes until leases expire, so TEST_JOBS bounds both counts.
-JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+# nproc prints OMP_NUM_THREADS if it is set, as it often is for PyTorch.
+JOBS ?= $(shell OMP_NUM_THREADS= nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 TEST_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 2 : 4)))
 
 # Cluster tests run a binary that they build themselves, which the test cache does not track.

@@ -8,6 +8,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The figures of the first release](first-release-figures.md)
 - [The runs behind the second release's figures](second-release-runs.md)
 - [Runs of version 3](third-release-runs.md)
+- [Leads that version 3 left open](leads-of-version-3.md)
 - [The initial design](initial-design.md)
 - [The baseline](baseline.md)
 - [Why the first release could not carry 4 MB rounds](data-path-diagnosis.md)
@@ -19,8 +20,10 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [An exact discrete Gaussian in a nanosecond](noise-sampler.md)
 - [A ceiling on one study or transaction](allowance-ceiling.md)
 - [Prior spend in later enrollments](later-prior-spend.md)
+- [Prior spend as entries with IDs](prior-spend-entries.md)
 - [Merging two tokens of one person](merging-patients.md)
 - [Hospitals' own accounts](hospital-accounts.md)
+- [A strict account pays only for masked updates](unmasked-holds.md)
 - [Assigning each patient to one client](patient-assignment.md)
 - [Evaluation rounds](evaluation-rounds.md)
 - [Rounds of nearly pure noise](noisy-rounds.md)
@@ -62,7 +65,14 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Masked sums and models: in the log or in a blob store](log-or-blob-store.md)
 - [Small commands behind large writes](large-entries.md)
 - [Review of storage and replication](storage-review.md)
-- [Backup and restore](backup-and-restore.md)
+
+## The archive and restores
+
+- [Backup and restore](backup-and-restore.md), the design of versions 2 and 3
+- [Writing the archive](archive-writer.md)
+- [Restore by replay](restore-by-replay.md)
+- [A model of the archive's waits and the fence](archive-model.md)
+- [One ledger: its ID is in the manifest, and callers keep nothing](one-ledger.md)
 
 ## Overload and networks
 
@@ -89,13 +99,16 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 
 - [The agent and its library](agent-library.md)
 - [The daemon's socket and approvals](agent-daemon.md)
+- [One deadline, and a send time that is fixed before training](fixed-send-time.md)
 - [What a separate agent costs the service](separate-agents.md)
 - [A client's CPU time in one round](client-cpu.md)
 - [Vector kernels](vector-kernels.md)
 - [Importing token files](token-file-import.md)
+- [An import declares its columns](declared-columns.md)
 
 ## Python
 
+- [One declared function of a patient, instead of guesses](python-explicit-contract.md)
 - [Making the Python trainer fast without coupling patients](python-trainer.md)
 - [Deciding before joining, without reading one patient](python-preflight.md)
 - [Where Python's gradients are clipped](python-clipping.md)
@@ -110,6 +123,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Identity and transport](identity.md)
 - [Changing the manifest while rounds go on](identity-rotation.md)
 - [Watching a cluster without slowing it](operations.md)
+- [Directories, files and labels that are not ours](operator-environment.md)
 - [What "ready" means, and what the dashboard counts](readiness.md)
 - [Sizing the demo](demo-sizing.md)
 
@@ -117,6 +131,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 
 - [Simulating the ledger](ledger-simulation.md)
 - [An independent check of the promises](independent-check.md)
+- [Checking the restore against the lost disks](disaster-check.md)
 - [Failures known from similar systems](known-failures.md)
 - [The caveats of the second release](caveats.md)
 - [Injecting faults from outside](fault-injection.md)

@@ -20,7 +20,7 @@ from torch import nn
 from torch.utils.data import TensorDataset
 
 from local_round import LocalStudy, LocalTrainer, compute_relative_error
-from pomona import _processes
+from pomona import _processes, _scheduler
 from pomona._clipping import ClippedSum
 from pomona.torch import Metrics
 
@@ -120,6 +120,21 @@ def test_round_that_is_too_slow_reports_its_progress_and_ends_at_the_deadline():
     total = study.run_round(timeout_seconds=TIMEOUT_SECONDS)
     assert 0 < len(study.gradient_norms) < 1000
     assert not study.zeroed_counts
+    check_results(total, len(study.gradient_norms) * study.run_round([0]))
+
+
+def test_progress_is_reported_although_a_further_result_has_arrived(monkeypatch):
+    def start_task_and_wait(scheduler, *arguments):
+        """On a busy machine, the worker can finish before the calling process runs again."""
+        start_task(scheduler, *arguments)
+        assert all(worker.connection.poll(TIMEOUT_SECONDS) for worker in scheduler._running)
+
+    start_task = _scheduler.RoundScheduler._start_task
+    monkeypatch.setattr(_scheduler.RoundScheduler, "_start_task", start_task_and_wait)
+    monkeypatch.setattr(_scheduler, "_PROGRESS_REPORT_SHARE", 0.5)
+    study = create_study(lambda: time.sleep(0.01), list(range(1000)), patient_count=1000)
+    total = study.run_round(timeout_seconds=TIMEOUT_SECONDS)
+    assert 0 < len(study.gradient_norms) < 1000
     check_results(total, len(study.gradient_norms) * study.run_round([0]))
 
 

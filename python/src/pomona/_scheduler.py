@@ -131,7 +131,7 @@ class RoundScheduler:
             yield Report(round_indexes, Outcome(*map(np.concatenate, columns)), clipped_sum)
 
     def _take_total(self, worker: Channel, clipped_sum: NDArray[np.float64]) -> bool:
-        """Move the worker's total to `clipped_sum`, and return True, if it is the sum of the received results."""
+        """Move the worker's total to `clipped_sum`, and return True, or else queue its tasks again if it is damaged."""
         with worker.lock_total():
             is_damaged, has_message = worker.is_total_damaged, worker in self._running and worker.connection.poll()
             if not is_damaged and not has_message:
@@ -140,6 +140,6 @@ class RoundScheduler:
                 return True
         if has_message:
             self._receive_result(worker)
-        else:
-            self._queue.extend(assignment for assignment, _ in self._finished.pop(worker))
+            return self._take_total(worker, clipped_sum)
+        self._queue.extend(assignment for assignment, _ in self._finished.pop(worker))
         return False

@@ -1,7 +1,6 @@
 """A Session against a scripted study. What a round logs cannot end or delay it, and quotes no record."""
 
 import threading
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
@@ -10,12 +9,13 @@ import torch
 from torch import nn
 
 import pomona
+from pomona import _study
 from pomona._engine import DEFAULT_MAX_BATCH_BYTES, Trainer, create_cohort
 from pomona._session import Session
 from pomona._study import Grouping, Round, _logger
 
 
-class ScriptedStudy:
+class ScriptedStudy(pomona.Study):
     """Has one round for each list of ledger indexes, and records the sum of each."""
 
     name, clip_norm, result = "study", 100, None
@@ -23,7 +23,8 @@ class ScriptedStudy:
     def __init__(self, rounds):
         self.shapes, self.sums, self.is_over = {"1.weight": (1, 8)}, [], threading.Event()
         self._groupings = dict.fromkeys([False, True], Grouping(np.arange(2, dtype=np.uint32)))
-        self._rounds, self._connection = rounds, SimpleNamespace(send_request=self._record_request)
+        self._rounds, self._connection = rounds, Mock(send_request=self._record_request)
+        self._log_threads = []
 
     def _record_request(self, operation, payload, **fields):
         if operation == "add_clipped_sum":
@@ -46,9 +47,9 @@ def run_session(study):
     def compute_loss(model, text):
         return model(torch.full((8,), float(text)))
 
-    Session(
-        study, Trainer(model, compute_loss, None, None, {False: cohort}, [], True, DEFAULT_MAX_BATCH_BYTES), None
-    ).run_rounds()
+    trainer = Trainer(model, compute_loss, None, None, {False: cohort}, [], True, DEFAULT_MAX_BATCH_BYTES)
+    with study:
+        Session(study, trainer, None).run_rounds()
     return study.sums
 
 
@@ -90,3 +91,25 @@ def test_new_ledger_indexes_keep_each_patients_records():
     study._rounds = change_indexes(study, [7, 7])
     with pytest.raises(pomona.AgentError, match="groups the tokens into other patients"):
         run_session(study)
+
+
+def test_blocked_log_of_an_unfinished_patient_does_not_delay_the_next_join(monkeypatch):
+    has_joined_again, results = threading.Event(), []
+    settings = "round_count", "clip_norm", "sampling_rate", "min_training_seconds", "max_training_seconds"
+    header = {"tensors": [], "round": 1, "attempt": 1, "is_evaluation": False, "patient_count": 1, "seconds_left": 0}
+    header |= dict.fromkeys(settings, 1) | {"is_expired": True}
+    offers = [(header, bytes(5))]
+
+    def send_request(operation, payload=b"", **_):
+        if operation != "next":
+            return header, bytes(4)
+        if offers:
+            return offers.pop()
+        has_joined_again.set()
+        return {"end": "study_ended"}, b""
+
+    monkeypatch.setattr(_study, "Connection", lambda _: Mock(send_request=send_request))
+    monkeypatch.setattr(_logger, "warning", lambda *_: results.append(has_joined_again.wait(10)))
+    with pomona.open_study("study", ["token"], socket_path="unused") as study:
+        assert len(list(study)) == 1
+    assert results == [True]

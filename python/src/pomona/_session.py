@@ -1,10 +1,9 @@
 """Connects an Engine to the rounds of a study."""
 
 import math
-import threading
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from typing import cast
 
 import numpy as np
@@ -29,8 +28,6 @@ from pomona._worker import NON_FINITE_CAUSE
 
 # By token, the patient's value of each attribute of the study's `evaluation.group_by`.
 Groups = Mapping[str, Mapping[str, str]]
-
-_MAX_LOG_THREAD_COUNT = 16
 
 
 def check_tensors(study: Study, model: torch.nn.Module, frozen_sha256: str | None) -> None:
@@ -73,17 +70,12 @@ class Session:
         # By is_evaluation, the engine's patient of each row.
         self._row_owners = {key: grouping.find_row_owners() for key, grouping in study._groupings.items()}
         self._key_generator = np.random.default_rng(torch.initial_seed())
-        self._log_threads: list[threading.Thread] = []
 
     def run_rounds(self) -> StudyResult:
-        try:
-            with closing(Engine(self._trainer, self._study.clip_norm)) as engine:
-                self._log_plans(engine)
-                for current in self._study:
-                    self._run_round(engine, current)
-        finally:
-            for thread in self._log_threads:
-                thread.join()
+        with closing(Engine(self._trainer, self._study.clip_norm)) as engine:
+            self._log_plans(engine)
+            for current in self._study:
+                self._run_round(engine, current)
         return cast(StudyResult, self._study.result)
 
     def _log_plans(self, engine: Engine) -> None:
@@ -114,7 +106,7 @@ class Session:
             causes.update(report.outcome.causes[report.outcome.causes != ""].tolist())
         if causes:
             message = "%s: %d patients count as zero %s; these counts must not leave the hospital"
-            self._queue_warning(message, self._study.name, causes.total(), dict(causes))
+            self._study._queue_log(_logger.warning, message, self._study.name, causes.total(), dict(causes))
 
     def _send_report(self, engine: Engine, current: Round, participants: Participants, report: Report) -> None:
         outcome, ledger_indexes = report.outcome, current._ledger_indexes[report.round_indexes]
@@ -133,11 +125,3 @@ class Session:
         is_non_finite = outcome.causes == NON_FINITE_CAUSE
         current._add_failed_patients(ledger_indexes[is_non_finite], "add_non_finite")
         current._add_failed_patients(ledger_indexes[~has_result & ~is_non_finite])
-
-    def _queue_warning(self, message: str, *arguments: object) -> None:
-        """A record decides whether a round warns, so this neither blocks nor raises."""
-        self._log_threads = [thread for thread in self._log_threads if thread.is_alive()]
-        if len(self._log_threads) < _MAX_LOG_THREAD_COUNT:
-            with suppress(RuntimeError):  # No thread can start.
-                (thread := threading.Thread(target=_logger.warning, args=(message, *arguments))).start()
-                self._log_threads.append(thread)

@@ -3,8 +3,9 @@
 import logging
 import math
 import os
+import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
@@ -19,6 +20,7 @@ from pomona._connection import PROTOCOL_VERSION, AgentError, AgentUnavailableErr
 SOCKET_VARIABLE = "POMONA_AGENT_SOCKET"
 
 _RECONNECT_DELAY_SECONDS = 0.25
+_MAX_LOG_THREAD_COUNT = 16
 EVALUATED_ROW = np.dtype([("loss", "<f4"), ("label", "<f4"), ("prediction", "<f4")])
 
 _AMBIGUOUS_TOKENS_MESSAGE = """\
@@ -251,6 +253,7 @@ class Study:
         # Each connection resolves the tokens again, because a restore of the ledger can change their indexes.
         self._token_lines = token_lines
         self._is_started = self._is_closed = False
+        self._log_threads: list[threading.Thread] = []
         self._connection = Connection(path)
         try:
             self._description = self._open_study()
@@ -283,6 +286,8 @@ class Study:
     def close(self) -> None:
         self._is_closed = True
         self._connection.close()
+        for thread in self._log_threads:
+            thread.join()
 
     def check_shapes(self, shapes: Mapping[str, Sequence[int]]) -> None:
         """Raise ValueError unless `shapes` has exactly the names and shapes of the study's tensors."""
@@ -306,17 +311,25 @@ class Study:
         submitted_attempt_count = 0
         try:
             while "end" not in (response := self._await_round())[0]:
-                current = Round(self, *response)
+                number = (current := Round(self, *response)).number
                 yield current
                 if current._submit():
                     submitted_attempt_count += 1
-                    _logger.info("%s: submitted round %d of %d", self.name, current.number, self.round_count)
+                    self._queue_log(_logger.info, "%s: submitted round %d of %d", self.name, number, self.round_count)
                 else:
                     message = "%s: round %d reached its deadline, or lost the agent, with %d patients unfinished"
-                    _logger.warning(message, self.name, current.number, current._count_unfinished_patients())
+                    self._queue_log(_logger.warning, message, self.name, number, current._count_unfinished_patients())
             self.result = StudyResult(response[0]["end"], submitted_attempt_count)
         finally:
             self.close()
+
+    def _queue_log(self, write_log: Callable[..., None], *arguments: object) -> None:
+        """A record decides what a round logs, and the service sees the next join, so this neither blocks nor raises."""
+        self._log_threads = [thread for thread in self._log_threads if thread.is_alive()]
+        if len(self._log_threads) < _MAX_LOG_THREAD_COUNT:
+            with suppress(RuntimeError):  # No thread can start.
+                (thread := threading.Thread(target=write_log, args=arguments)).start()
+                self._log_threads.append(thread)
 
     def _encode_groups(self, groups: Sequence[Mapping[str, str]]) -> NDArray[np.int32]:
         """Return the index of each patient's value of each attribute, or -1 if it is missing or undeclared."""

@@ -186,6 +186,11 @@ CANCELING_LOSSES = {
     "function in a sum": lambda: lambda x, y: functional.nll_loss(x.log_softmax(1), y, CLASS_WEIGHTS) + x.mean(),
     "positions": lambda: lambda x, y: functional.cross_entropy(x[..., None], y[:, None], CLASS_WEIGHTS),
     "torchscript": lambda: torch.jit.script(nn.CrossEntropyLoss(CLASS_WEIGHTS)),
+    "after torch.cond": lambda: (
+        lambda x, y: functional.cross_entropy(
+            x, y, torch.cond(y.sum() > 0, lambda weights: 2 * weights, lambda weights: 3 * weights, (CLASS_WEIGHTS,))
+        )
+    ),
     "row weight": lambda: lambda x, y: functional.mse_loss(x[:, 0], y.float(), weight=1.0 + 8 * y),
     "row weight of l1_loss": lambda: lambda x, y: functional.l1_loss(x[:, 0], y.float(), weight=1.0 + 8 * y),
 }
@@ -219,15 +224,22 @@ def compute_cox_loss(log_hazards, times):
     return -(ordered - ordered.logcumsumexp(0)).mean()
 
 
+def compute_cox_loss_with_epsilon(log_hazards, times):
+    """The constant that keeps the logarithm finite gives a gradient of about its own size."""
+    ordered = log_hazards[times[:, 0].argsort(descending=True), 0]
+    return -(ordered - (ordered.exp().cumsum(0) + 1e-5).log()).mean()
+
+
 @pytest.mark.parametrize(
     "loss_function",
     [
         compute_cox_loss,
+        compute_cox_loss_with_epsilon,
         lambda x, _: functional.cross_entropy(x @ x.T, torch.arange(len(x))),
         lambda x, y: functional.softplus((x.T - x) * (y - y.T).sign()),
         lambda x, y: (x.detach() - y).square(),
     ],
-    ids=["cox", "contrastive", "ranking", "detached"],
+    ids=["cox", "cox with epsilon", "contrastive", "ranking", "detached"],
 )
 def test_loss_whose_gradient_is_zero_is_refused(loss_function):
     model, dataset = nn.Linear(2, 1), TensorDataset(torch.randn(9, 2), torch.rand(9, 1))
@@ -237,6 +249,36 @@ def test_loss_whose_gradient_is_zero_is_refused(loss_function):
     patients = [dataset[[row]] for row in range(9)]
     with pytest.raises(ValueError, match="zero for every patient of examples"):
         LocalStudy(model, patients, lambda model, pair: loss_function(model(pair[0]), pair[1]).mean(), patients)
+
+
+def test_examples_without_a_finite_gradient_are_refused():
+    def compute_loss(model, patient):
+        log_hazards, events = model(patient["x"])[:, 0], patient["events"]
+        return -((log_hazards - log_hazards.logcumsumexp(0)) * events).sum() / events.sum()
+
+    # This Cox loss is 0 / 0 for a censored patient, and has a zero gradient for the others.
+    patients = [{"x": torch.ones(1, 2), "events": torch.tensor([event])} for event in (0.0, 1.0)]
+    with pytest.raises(ValueError, match="not finite or zero for every patient of examples"):
+        LocalStudy(nn.Linear(2, 1), patients, compute_loss, patients[:1])
+
+
+def test_loss_that_is_nan_only_for_the_adapters_random_values_is_accepted():
+    dataset = TensorDataset(torch.randn(9, 2), 20 + torch.rand(9, 1))
+    trainer = LocalTrainer(nn.Linear(2, 1), dataset, range(9), lambda x, ages: (x - (ages - 18).log()).square())
+    assert trainer.run_round().any()
+
+
+@pytest.mark.parametrize(
+    "loss_function",
+    [
+        lambda x, y: 3 * (y == 1) * functional.softplus(-x) + (y == 0) * functional.softplus(x),
+        lambda x, y: (x - y).square() * y.long(),
+    ],
+    ids=["weight for each label", "events only"],
+)
+def test_loss_that_needs_float_labels_of_exactly_0_or_1_is_accepted(loss_function):
+    dataset = TensorDataset(torch.randn(9, 2), torch.arange(9.0)[:, None] % 2)
+    assert LocalTrainer(nn.Linear(2, 1), dataset, range(9), loss_function).run_round().any()
 
 
 def test_loss_that_compares_one_patients_rows_is_accepted_with_row_counts():

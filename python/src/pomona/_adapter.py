@@ -175,10 +175,13 @@ def _read_patients(rows: Rows) -> list[tuple[Any, ...]]:
 
 
 def _generate_pair(layout: Layout, integers: range, row_count: int, seed: int = 0) -> Any:
-    """Return fictitious rows, with floats in [0, 1) and integers in `integers`. Integer targets are at most 1."""
+    """Return fictitious rows, with floats in [0, 1) and integers in `integers`. Targets are at most 1.
+
+    With an odd `seed`, the floats are such integers too, because a float label or mask may have to equal 0 or 1.
+    """
     generator, columns = torch.Generator().manual_seed(seed), []
     for index, (shape, dtype) in enumerate(layout.tensors):
-        if dtype.is_floating_point:
+        if dtype.is_floating_point and seed % 2 == 0:
             values = torch.rand(row_count, *shape, generator=generator)
         else:
             values = torch.randint(integers.start, integers.stop, (row_count, *shape), generator=generator)
@@ -213,6 +216,8 @@ def _select_examples(layout: Layout, example: Any, declared_counts: Sequence[int
         raise _describe_failure(layout, errors, len(errors) < len(row_counts)) from next(iter(errors.values()))
     # With several rows, a loss that compares patients would compare one patient's rows, and have a gradient.
     smallest = [generate(row_counts[0], seed) for generate in accepted for seed in range(_SMALLEST_EXAMPLE_COUNT)]
+    # Random values may be outside the domain of the loss, which says nothing about real rows.
+    smallest = [pair for pair in smallest if is_finite_result(try_patient(runner, pair))]
     description = f"every fictitious patient with row count {row_counts[0]} (see row_counts and example_item)"
     traced = [accepted[0](count) for count in range(1, _MAX_BATCHED_ROW_COUNT + 1)]
     return Examples([accepted[0](count) for count in row_counts], smallest, description, traced)

@@ -21,8 +21,8 @@ from pomona._weights import Tensors
 
 _REPEAT_COUNT = 4
 _MIN_GRADIENT_CALL_COUNT = 16
-# Terms that cancel leave a rounding error of up to this size in a gradient.
-_MAX_ZERO_GRADIENT = 1e-6
+# Terms that cancel leave a gradient of up to this norm, from rounding or from an epsilon inside a logarithm.
+_MAX_ZERO_GRADIENT_NORM = 1e-4
 _MEAN_REDUCTION = 1
 
 _CANCELING_WEIGHTS_MESSAGE = """\
@@ -59,8 +59,10 @@ def try_patient(runner: PatientRunner, patient: Any, seed: int = 0, is_training:
         return error
 
 
-def is_finite_result(result: GradientResult) -> bool:
-    return all(tensor.to_dense().isfinite().all() for tensor in (result.loss, *result.gradients) if tensor is not None)
+def is_finite_result(result: GradientResult | Exception) -> bool:
+    return isinstance(result, GradientResult) and all(
+        tensor.to_dense().isfinite().all() for tensor in (result.loss, *result.gradients) if tensor is not None
+    )
 
 
 def check_examples(runner: PatientRunner, examples: Sequence[Any], evaluation_task: str | None) -> None:
@@ -109,10 +111,10 @@ def _check_repeatability(runner: PatientRunner, example: Any) -> None:
 class _ClassWeightDetector(KernelMode):  # type: ignore[no-untyped-call]
     """Every classification loss with class indexes ends in these kernels, also from TorchScript."""
 
-    has_canceling_weights = False
+    has_canceling_weights, supports_higher_order_operators = False, True
 
     def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        if function.overloadpacket in (torch.ops.aten.nll_loss_forward, torch.ops.aten.nll_loss2d_forward):
+        if function in (torch.ops.aten.nll_loss_forward.default, torch.ops.aten.nll_loss2d_forward.default):
             weight, reduction = arguments[2:4]
             if weight is not None and reduction == _MEAN_REDUCTION:
                 self.has_canceling_weights |= len(set(weight.tolist())) > 1
@@ -144,21 +146,20 @@ def check_gradient(
     runner: PatientRunner, examples: Sequence[Any], description: str, weights: Tensors, own_weights: Tensors
 ) -> None:
     """The gradient must not be zero at all of `weights`, `own_weights` and a mixture. This changes the runner's."""
-    has_zero_gradient, seeds = False, count()
+    seeds = count()
     for candidate in weights, own_weights, {name: own_weights[name] + weights[name] / 10 for name in weights}:
         runner.set_weights(candidate, False)
         # Dropout can zero a gradient too, so each call has its own seed.
         for example in list(examples) * (1 + _MIN_GRADIENT_CALL_COUNT // max(len(examples), 1)):
             result = try_patient(runner, example, next(seeds))
-            if isinstance(result, GradientResult) and is_finite_result(result):  # The model may reject these weights.
+            if is_finite_result(result):  # The model may reject these weights.
                 gradients = (item.to_dense() for item in result.gradients if item is not None)
-                if any((gradient.abs() > _MAX_ZERO_GRADIENT).any() for gradient in gradients):
+                if any(gradient.norm() > _MAX_ZERO_GRADIENT_NORM for gradient in gradients):
                     return
-                has_zero_gradient = True
-    if has_zero_gradient:
+    if examples:
         raise ValueError(
-            f"the gradient of the loss is zero for {description}, also at perturbed weights, so the study would charge "
-            "patients for noise. Each patient's loss is computed alone, and cannot compare patients as a Cox, ranking "
-            'or contrastive loss does. For time-to-event data, use train_study with the recipe under "Survival" in '
-            "docs/hospital/python.md"
+            f"the gradient of the loss is not finite or zero for {description}, also at perturbed weights, so the "
+            f"study would charge patients for noise. A norm below {_MAX_ZERO_GRADIENT_NORM} counts as zero. Each "
+            "patient's loss is computed alone, and cannot compare patients as a Cox, ranking or contrastive loss does. "
+            'For time-to-event data, use train_study with the recipe under "Survival" in docs/hospital/python.md'
         )

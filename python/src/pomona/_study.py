@@ -124,10 +124,8 @@ class Round:
     @cached_property
     def patients(self) -> Sequence[Patient]:
         """Every admitted patient, whom the agent weights by a sampling coin. With skip_unsampled, only the sampled."""
-        positions, offsets = (
-            np.searchsorted(self._grouping.ledger_indexes, self._ledger_indexes),
-            self._grouping.offsets,
-        )
+        positions = np.searchsorted(self._grouping.ledger_indexes, self._ledger_indexes)
+        offsets = self._grouping.offsets
         rows = self._grouping.row_indexes.copy()  # A caller who modifies it must not regroup later rounds.
         columns = (column.tolist() for column in (offsets[positions], offsets[positions + 1], self._ledger_indexes))
         return [Patient(rows[start:end], ledger_index) for start, end, ledger_index in zip(*columns, strict=True)]
@@ -193,9 +191,8 @@ class Round:
 
     def _add_clipped_sum(self, ledger_indexes: NDArray[Any], parts: Iterable[NDArray[np.float64]]) -> None:
         """Private because the agent cannot verify that each patient in a sum was clipped and weighted by a coin."""
-        payload = b"".join(
-            [ledger_indexes.astype("<u4").data, *(part.astype("<f8", copy=False).data for part in parts)]
-        )
+        sums = (part.astype("<f8", copy=False).data for part in parts)
+        payload = b"".join([ledger_indexes.astype("<u4").data, *sums])
         self._send_request("add_clipped_sum", payload, patient_count=len(ledger_indexes))
         self._added_indexes += ledger_indexes.tolist()
 

@@ -96,6 +96,9 @@ What holds:
   right or gets an error. Only `AddClippedBatch` trusts its caller, as it must for clipping.
 - Evaluation rounds use the same code at a rate of 1, so `SkipUnsampled` does nothing there.
 - On a local cluster with T = 0.6 s, the upload was confirmed 737 ms after the start without a slow patient and 730 ms with one of 200 ms. At a rate of 0.1 it was 734 and 736 ms (20 rounds each, standard error 6 ms).
+- Three studies of a Go program on one processor each had a patient who never returned, one of them computing. All 12 sums lacked only that patient. Version 3 programs shared those rounds, and
+  the same loop over `GetSampledPatients` added about a tenth of its patients at a rate of 0.1 with either library.
+- A strict account's agent was stopped for 1 s in six rounds, beside hospitals with relays, and lost no patient. Its two dropouts cost nothing in the ledger or in the account.
 
 What did not:
 
@@ -113,7 +116,8 @@ What remains, and is in the threat model:
 - The minimum time is at most 40% of the shortest window, or an honest but slow reservation would make every client drop out. A round that needs over a fifth of that window can be pushed into the second half.
 - A trainer that returns nil has skipped its other patients "on purpose". If it did so by its own timer, rule 3 does not protect them. The same holds for an error that is a timeout and does not say so, and for
   a program of the socket's first version, which has a timer for each call.
-- The gap before the send time does not grow with the model. An abandoned call that keeps the only processor busy slows sealing, which shows once sealing outlasts the gap. This was read from the code, and not measured.
+- The gap before the send time does not grow with the model. An abandoned call that keeps the only processor busy slows sealing, which shows once sealing outlasts the gap.
+  With three neighbors, sealing 8 million parameters took 130 to 160 ms alone and up to 270 ms beside such a call, against a default gap of at least 300 ms. A larger roster or a shorter T can exceed it.
 
 ## The default training time
 

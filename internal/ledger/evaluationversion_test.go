@@ -69,4 +69,10 @@ func TestThirdVersionAggregatorGetsNoStudyWithAnEvaluationSum(t *testing.T) {
 	expectStudies(f.aggregator, &pomonav1.RenewLeaseRequest{Incarnation: 2, Mode: pomonav1.LeaseMode_LEASE_MODE_ENDED})
 	expectStudies(old, &pomonav1.RenewLeaseRequest{Incarnation: 1}, "plain")
 	expectStudies(f.aggregator, &pomonav1.RenewLeaseRequest{Incarnation: 3, DefersMoves: true}, "evaluating")
+
+	// A renewal from before cluster version 4 has not marked the lease, just as one of this release.
+	expectStudies(f.aggregator, &pomonav1.RenewLeaseRequest{Incarnation: 3, Mode: pomonav1.LeaseMode_LEASE_MODE_ENDED})
+	unmarked := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "aggregator/old", clusterversion.Fourth))
+	expectStudies(unmarked, &pomonav1.RenewLeaseRequest{Incarnation: 1}, "evaluating", "plain")
+	expectStudies(old, &pomonav1.RenewLeaseRequest{Incarnation: 1}, "plain")
 }

@@ -55,9 +55,11 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 
 		LacksEvaluationSum: command.LacksEvaluationSum,
 	})
-	if isDraining {
+	if isDraining || command.LacksEvaluationSum {
 		for _, study := range group.selectLeasedStudies(incarnation) {
-			if study.CommittedRound == nil && group.findUndecidedAttempt(study) == nil {
+			isIdle := study.CommittedRound == nil && group.findUndecidedAttempt(study) == nil
+			// A lease from before cluster version 4 may have taken a study before its first renewal with LacksEvaluationSum.
+			if isDraining && isIdle || !canRunStudy(group.leases.Get(incarnation), study) {
 				group.moveStudy(study, 0)
 			}
 		}
@@ -146,10 +148,9 @@ func (group *Group) moveStalledStudies(incarnation uint64, names []string) {
 	}
 }
 
-// acceptsStudy reports whether study may move to lease. An aggregator that cannot parse a study would keep it, and leave its
-// charged round unreleased.
-func acceptsStudy(lease *statev1.LeaseRecord, study *statev1.StudyRecord) bool {
-	return !lease.Draining && (!lease.LacksEvaluationSum || study.Definition.EvaluationInterval == 0)
+// canRunStudy is false for an aggregator that cannot parse study. It would keep the study, and leave a charged round unreleased.
+func canRunStudy(lease *statev1.LeaseRecord, study *statev1.StudyRecord) bool {
+	return !lease.LacksEvaluationSum || study.Definition.EvaluationInterval == 0
 }
 
 func needsAggregator(study *statev1.StudyRecord) bool {
@@ -206,7 +207,7 @@ func getTotalLoad(lease *statev1.LeaseRecord, loads map[uint64]uint64) uint64 {
 // listCandidates returns the leases that accept study. Each group starts from
 // a different offset, so that their choices among equals do not coincide.
 func (group *Group) listCandidates(study *statev1.StudyRecord) []*statev1.LeaseRecord {
-	candidates := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return acceptsStudy(lease, study) })
+	candidates := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return !lease.Draining && canRunStudy(lease, study) })
 	offset := int(group.id) % max(len(candidates), 1)
 	return slices.Concat(candidates[offset:], candidates[:offset])
 }

@@ -19,7 +19,7 @@ func (group *Group) takeUnstartedStudy(lease *statev1.LeaseRecord) {
 	}
 	movable := group.studies.Select(func(study *statev1.StudyRecord) bool {
 		isUnstarted := study.State == studyRunning && study.CurrentRound == 1 && study.LatestAttempt == 0
-		return isUnstarted && study.Incarnation != 0 && acceptsStudy(lease, study) &&
+		return isUnstarted && study.Incarnation != 0 && canRunStudy(lease, study) &&
 			getTotalLoad(lease, loads)+study.Definition.Load < getHolderLoad(study)
 	})
 	if len(movable) > 0 {

@@ -1,12 +1,14 @@
 package budget
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -31,11 +33,15 @@ const (
 )
 
 type entryColumn struct {
-	// templates is indexed by number - 1. numbers is its inverse, by the template's encoding.
-	templates []*statev1.SpendEntrySet
-	numbers   map[string]uint16
-	pages     [patient.MaxSlotCount / pageSlotCount]*[pageSlotCount]uint16
-	isDirty   [patient.MaxSlotCount / pageSlotCount]bool
+	// The templates stay encoded, in memory without pointers. Decoded, those of a consortium's nodes would be millions of
+	// objects, which every garbage collection marks. Template number n ends at templateEnds[n-1] in templateBytes.
+	templateBytes []byte
+	templateEnds  []int
+	// numbersByHash has each template at the first key, from the hash of its encoding upwards, that was free.
+	numbersByHash map[uint64]uint16
+
+	pages   [patient.MaxSlotCount / pageSlotCount]*[pageSlotCount]uint16
+	isDirty [patient.MaxSlotCount / pageSlotCount]bool
 }
 
 func (column *entryColumn) getNumber(slot uint32) uint16 {
@@ -65,10 +71,10 @@ func (column *entryColumn) internTemplate(store statestore.Store, entries ...*st
 		maxNumber = maxCombinedTemplateNumber
 	}
 	encoded := statestore.Marshal(template)
-	if number, found := column.numbers[string(encoded)]; found || len(column.templates) >= maxNumber {
+	if number, _ := column.findTemplate(encoded); number > 0 || len(column.templateEnds) >= maxNumber {
 		return number
 	}
-	number := column.appendTemplate(template, encoded)
+	number := column.appendTemplate(encoded)
 	store.Set(statestore.AppendIntegerKey([]byte{templatePrefix}, uint64(number)), encoded)
 	return number
 }
@@ -88,26 +94,45 @@ func copyEntries(entries []*statev1.SpendEntry, index patient.Index, units uint6
 	return copies
 }
 
-func (column *entryColumn) appendTemplate(template *statev1.SpendEntrySet, encoded []byte) (number uint16) {
-	column.templates = append(column.templates, template)
-	number = uint16(len(column.templates))
-	column.numbers[string(encoded)] = number
+func (column *entryColumn) getEncodedTemplate(number uint16) []byte {
+	start := 0
+	if number > 1 {
+		start = column.templateEnds[number-2]
+	}
+	return column.templateBytes[start:column.templateEnds[number-1]]
+}
+
+// findTemplate returns the number of an encoded template, or zero, and its key in numbersByHash.
+func (column *entryColumn) findTemplate(encoded []byte) (number uint16, key uint64) {
+	for key = xxhash.Sum64(encoded); ; key++ {
+		if number = column.numbersByHash[key]; number == 0 || bytes.Equal(column.getEncodedTemplate(number), encoded) {
+			return number, key
+		}
+	}
+}
+
+func (column *entryColumn) appendTemplate(encoded []byte) (number uint16) {
+	_, key := column.findTemplate(encoded)
+	column.templateBytes = append(column.templateBytes, encoded...)
+	column.templateEnds = append(column.templateEnds, len(column.templateBytes))
+	number = uint16(len(column.templateEnds))
+	column.numbersByHash[key] = number
 	return number
 }
 
 func (column *entryColumn) load(store statestore.Reader) (err error) {
-	column.numbers = map[string]uint16{}
+	column.numbersByHash = map[uint64]uint16{}
 	store.Scan([]byte{templatePrefix}, []byte{templatePrefix + 1}, func(key, encoded []byte) bool {
 		template := new(statev1.SpendEntrySet)
 		err = proto.Unmarshal(encoded, template)
-		number := column.appendTemplate(template, encoded)
+		number := column.appendTemplate(encoded)
 		isMalformed := slices.ContainsFunc(template.Entries, func(entry *statev1.SpendEntry) bool { return len(entry.Values) != 1 })
 		if err != nil || isMalformed || binary.BigEndian.Uint64(key[1:]) != uint64(number) {
 			err = errors.Join(fmt.Errorf("entry template %d is missing or corrupt", number), err)
 		}
 		return err == nil
 	})
-	for page := 0; page < len(column.pages) && len(column.templates) > 0 && err == nil; page++ {
+	for page := 0; page < len(column.pages) && len(column.templateEnds) > 0 && err == nil; page++ {
 		if encoded, found := store.Get(makePageKey(templatePagePrefix, page*pageSlotCount)); found {
 			err = column.loadPage(page, encoded)
 		}
@@ -122,8 +147,8 @@ func (column *entryColumn) loadPage(page int, encoded []byte) error {
 	column.pages[page] = new([pageSlotCount]uint16)
 	for offset := range pageSlotCount {
 		number := binary.LittleEndian.Uint16(encoded[offset*templateNumberSize:])
-		if column.pages[page][offset] = number; int(number) > len(column.templates) {
-			return fmt.Errorf("page %d has template number %d, expected at most %d", page, number, len(column.templates))
+		if column.pages[page][offset] = number; int(number) > len(column.templateEnds) {
+			return fmt.Errorf("page %d has template number %d, expected at most %d", page, number, len(column.templateEnds))
 		}
 	}
 	return nil
@@ -148,7 +173,11 @@ func (shard *Shard) readColumnEntries(index patient.Index) *statev1.SpendEntrySe
 	slot := patient.GetSlot(index)
 	set := &statev1.SpendEntrySet{Order: shard.getOrder(slot), TokenCount: 1}
 	if number := shard.entryColumn.getNumber(slot); number > 0 {
-		set.Entries = copyEntries(shard.entryColumn.templates[number-1].Entries, index, shard.priorSpendUnits[slot])
+		var template statev1.SpendEntrySet
+		if err := template.UnmarshalVT(shard.entryColumn.getEncodedTemplate(number)); err != nil {
+			panic(fmt.Sprintf("budget shard %d: entry template %d is corrupt: %v", shard.id, number, err))
+		}
+		set.Entries = copyEntries(template.Entries, index, shard.priorSpendUnits[slot])
 	}
 	return set
 }

@@ -32,6 +32,10 @@ type Key struct {
 // MaxKeyBytes is far above the size of a key file.
 const MaxKeyBytes = 4096
 
+// compressionWindowBytes is the longest distance of a match. The encoder keeps twice that for each CPU as long as the key
+// lives, which with the library's default of 4 MiB is a large part of a ledger node's heap.
+const compressionWindowBytes = 512 << 10
+
 // GenerateKey returns the content of a new key file, which is an age identity file.
 func GenerateKey() ([]byte, error) {
 	identity, err := age.GenerateHybridIdentity()
@@ -49,7 +53,8 @@ func ParseKey(file []byte) (*Key, error) {
 		return nil, errors.New("not a backup key, expected a file that 'pomona backup keygen' wrote")
 	}
 	digestKey, digestErr := hkdf.Key(sha256.New, []byte(identity.String()), nil, "pomona backup digest", sha256.Size)
-	encoder, encoderErr := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	encoder, encoderErr := zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressionWindowBytes))
 	decoder, decoderErr := zstd.NewReader(nil,
 		zstd.WithDecoderMaxMemory(objectstore.MaxObjectBytes), zstd.WithDecoderConcurrency(0))
 	key := &Key{identity, identity.Recipient(), digestKey, encoder, decoder}

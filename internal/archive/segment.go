@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"regexp"
@@ -36,6 +37,20 @@ type Run struct {
 
 // GetLastIndex returns the index of the last entry, or PreviousIndex if there is none.
 func (run Run) GetLastIndex() uint64 { return run.PreviousIndex + uint64(len(run.Entries)) }
+
+// estimateSize returns an upper bound on the bytes that appendSegment appends.
+func (segment Segment) estimateSize() int {
+	sizeBytes := (3 + 4*len(segment.Runs)) * binary.MaxVarintLen64
+	for _, run := range segment.Runs {
+		for _, commands := range run.Entries {
+			sizeBytes += (1 + len(commands)) * binary.MaxVarintLen32
+			for _, command := range commands {
+				sizeBytes += len(command)
+			}
+		}
+	}
+	return sizeBytes
+}
 
 // appendSegment appends these unsigned varints and length-prefixed strings:
 //
@@ -101,7 +116,7 @@ type SealedSegment struct {
 // SealSegment encodes and encrypts segment.
 func (archive Archive) SealSegment(name SegmentName, segment Segment) (SealedSegment, error) {
 	objectName := archive.getSegments().formatName(string(name))
-	object, err := archive.Key.SealObject(objectName, appendSegment([]byte{formatVersion}, segment))
+	object, err := archive.Key.SealObject(objectName, appendSegment(newContent(segment.estimateSize()), segment))
 	return SealedSegment{objectName, object}, err
 }
 

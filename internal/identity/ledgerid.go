@@ -1,7 +1,8 @@
 package identity
 
 import (
-	"fmt"
+	"encoding/binary"
+	"encoding/hex"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,8 +16,10 @@ type LedgerID uint64
 // NewLedgerID returns a random ID that is not zero.
 func NewLedgerID() LedgerID { return LedgerID(1 + rand.Uint64N(math.MaxUint64)) }
 
-// String returns the ID as 16 hexadecimal digits.
-func (id LedgerID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+// String returns the ID as 16 hexadecimal digits. Every request's header needs them, so it avoids package fmt.
+func (id LedgerID) String() string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, uint64(id)))
+}
 
 // A manifest names its ledger in an element of Revocations, whose principal is ledgerEntryPrefix and the ID.
 //

@@ -124,6 +124,7 @@ func (check check) findViolation(t *testing.T, overlayPath string) string {
 func TestEachDefectApplies(t *testing.T) {
 	for _, defect := range defects {
 		t.Run(defect.name, func(t *testing.T) {
+			t.Parallel()
 			runGo(t, "build", "-overlay="+defect.writeOverlay(t), "../../"+filepath.Dir(defect.path))
 		})
 	}

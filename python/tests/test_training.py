@@ -154,12 +154,12 @@ def test_released_sum_matches_plain_loop(cluster: DevCluster, name: str) -> None
     cluster.create_study(study, weights, {**SETTINGS, "clip_norm": clip_norm, "noise_multiplier": 0.025})
 
     def train_hospital(hospital: int) -> object:
-        socket_path = cluster.get_socket_path(hospital)
+        path = cluster.get_socket_path(hospital)
         if hospital == 0:
-            return train_model(study, model, dataset, tokens, loss_function, socket_path=socket_path)
+            return train_model(study, model, dataset, tokens, loss_function, training_seconds=10, socket_path=path)
         # A round needs patients at three hospitals. These add no gradient.
         cluster.enroll_patients(hospital, other_tokens := generate_tokens(1), "large")
-        with pomona.open_study(study, other_tokens, socket_path=socket_path) as rounds:
+        with pomona.open_study(study, other_tokens, socket_path=path) as rounds:
             return list(rounds)
 
     run_hospitals(train_hospital)

@@ -171,11 +171,12 @@ func (origin *Origin) findPreparedIndex(ctx context.Context, configuration *conf
 	if err := errors.Join(listErr, err); err != nil {
 		return nil, err
 	}
-	var index *statev1.BackupIndex
-	if len(ids) > 0 {
-		if index, err = origin.ReadIndex(ctx, ids[len(ids)-1]); err != nil {
-			return nil, err
-		}
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("%s has no archive and no backup: check that it is mounted", origin.location.Name)
+	}
+	index, err := origin.ReadIndex(ctx, ids[len(ids)-1])
+	if err != nil {
+		return nil, err
 	}
 	if index.GetSourceId() == "" {
 		return nil, fmt.Errorf("the newest entry of %s is no prepared restore, and an earlier one would roll the ledger back. %s",
@@ -207,7 +208,8 @@ func checkNeverArchived(ctx context.Context, configuration *config.Config) error
 	record, err := ledger.FindNewestRecord(ctx, configuration)
 	if record != nil {
 		return fmt.Errorf("ledger.archive.locations has a later history of this ledger than any backup of version 2 or 3: "+
-			"restore from there, with 'pomona restore prepare --config %s'", configuration.Path)
+			"restore from there, with 'pomona restore prepare --config %s'. Only if that finds a group without a snapshot, because "+
+			"the ledger was lost during its upgrade, name empty locations instead and repeat this command", configuration.Path)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -100,6 +101,18 @@ func TestDamageOfEveryNewestSnapshotLosesNothing(t *testing.T) {
 	if !cluster.getBudget(tokens[0]).ConsentWithdrawn {
 		t.Error("the restore has undone a withdrawal")
 	}
+}
+
+func TestIdleLedgerArchivesALowerShare(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, singleNodeTopology)
+	cluster.waitForCompleteArchive()
+	// Each group's last marks precede the change.
+	time.Sleep(3 * archive.FlushInterval)
+	testutil.Must(cluster.runCommand("admin", "archive", "set-share", "0"))
+	testutil.WaitUntil(t, "a restore would charge nothing", func() bool {
+		return testutil.Must(cluster.prepareRestore("--rehearsal", t.TempDir())).ChargedShares["standard"] == 0
+	})
 }
 
 func TestArchiveWithoutItsLogNeedsABound(t *testing.T) {

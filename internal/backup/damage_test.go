@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -135,6 +136,20 @@ func TestLostLocationMustBeNamedAndLeadsToTheRestoreIfItReturns(t *testing.T) {
 	restored.restoreLedger("--repository", first)
 	if budget := restored.getBudget(tokens[1]); !budget.ConsentWithdrawn || budget.CommittedUnits != 2*shareUnits {
 		t.Errorf("budget is %v, expected the withdrawal at the restored ledger, and two shares", budget)
+	}
+}
+
+func TestLocationThatNeverAnswersDoesNotBlockARestore(t *testing.T) {
+	t.Parallel()
+	hung, second := t.TempDir(), t.TempDir()
+	cluster := startFixture(t, singleNodeTopology, hung, second)
+	cluster.waitForCompleteArchive()
+	cluster.destroyLedger()
+	// Opening a FIFO blocks, like any read of a hung mount.
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(hung, "control")))
+	testutil.RequireNoError(t, syscall.Mkfifo(filepath.Join(hung, "control"), 0o600))
+	if report := testutil.Must(cluster.prepareRestore(append(zeroBound, "--lost-location", hung)...)); !slices.Equal(report.Locations, []string{second}) {
+		t.Errorf("the restore is in %q, expected only %s", report.Locations, second)
 	}
 }
 

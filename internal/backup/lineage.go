@@ -34,7 +34,7 @@ func SelectBackup(ctx context.Context, source repository.Repository, id string) 
 			return index, err
 		}
 	}
-	return nil, errors.New("the repository has no backup")
+	return nil, errors.New("the repository has no archive and no backup: check --repository, and that it is mounted")
 }
 
 // formatWitness names a node and the set of its cluster's first nodes.

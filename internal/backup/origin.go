@@ -13,7 +13,6 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
-	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
@@ -37,6 +36,8 @@ type Origin struct {
 	backups []*statev1.BackupIndex
 	// hasRecords is set if the origin is a location of the archive, under its own key.
 	hasRecords bool
+	// storesByName has the results of [Origin.openStore].
+	storesByName map[string]openedStore
 }
 
 // normalizeLocation makes the names of one directory equal, unless they pass through different symbolic links.
@@ -59,13 +60,12 @@ func (origin *Origin) resolveLocation(name string) string {
 	return normalizeLocation(filepath.Join(cmp.Or(origin.configDirectory, filepath.Dir(origin.location.Name)), name))
 }
 
-func (origin *Origin) openStore(name string) (objectstore.Store, error) {
-	return objectstore.Open(origin.resolveLocation(name))
-}
-
 // OpenOrigin reads what source, whose location is name, has. configPath may be empty.
 func OpenOrigin(ctx context.Context, name string, source repository.Repository, configPath string) (*Origin, error) {
-	origin := &Origin{Repository: source, location: archive.Location{Name: normalizeLocation(name), Store: source.Store}}
+	origin := &Origin{
+		Repository: source, location: archive.Location{Name: normalizeLocation(name), Store: source.Store},
+		storesByName: map[string]openedStore{},
+	}
 	if configPath != "" {
 		origin.configDirectory = filepath.Dir(configPath)
 	}
@@ -266,7 +266,7 @@ func (origin *Origin) listBackupSnapshots(ctx context.Context, record *statev1.A
 func SelectLocation(ctx context.Context, names []string, key *repository.Key) (selected archive.Location, err error) {
 	var newest *statev1.ArchiveRecord
 	for _, name := range names {
-		store, openErr := objectstore.Open(name)
+		store, openErr := openAnsweringStore(name, key)
 		if err = cmp.Or(err, openErr); openErr != nil {
 			continue
 		}

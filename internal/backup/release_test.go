@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,7 +33,11 @@ type lostLedger struct {
 
 // openReleasedBackup returns the deployment of a backup that a release wrote, with new certificates from its CA keys.
 func openReleasedBackup(t *testing.T, version int) (cluster *fixture, truth lostLedger) {
-	reader, directory := testutil.Must(zip.OpenReader(fmt.Sprintf("testdata/release-%d-backup.zip", version))), t.TempDir()
+	return openStoredBackup(t, fmt.Sprintf("testdata/release-%d-backup.zip", version))
+}
+
+func openStoredBackup(t *testing.T, path string) (cluster *fixture, truth lostLedger) {
+	reader, directory := testutil.Must(zip.OpenReader(path)), t.TempDir()
 	defer reader.Close()
 	testutil.RequireNoError(t, os.CopyFS(directory, reader))
 	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
@@ -106,6 +111,34 @@ func TestBackupOfAnEarlierReleaseRestoresAndArchives(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Version 3 wrote this backup while the transaction "open" was reserved. The gap has its commit, a transaction "gap", a
+// withdrawal through the API, and two enrollments with prior spend, of which one is in a transaction "late". Both logs were
+// exported at the end.
+func TestLogsOfAnEarlierReleaseAttributeItsTransactions(t *testing.T) {
+	t.Parallel()
+	cluster, truth := openStoredBackup(t, "testdata/release-3-logs-backup.zip")
+	testutil.Must(cluster.prepareReleasedBackup(truth, "--no-receipts-from=_operator", "--audit-log=audit.jsonl", "--access-log=access.jsonl"))
+	cluster.restoreNodes(cluster.LedgerNodes, "--repository=repository", "--key=key")
+	for position, expected := range truth.Budgets {
+		budget := cluster.getBudget(client.Token(testutil.Must(hex.DecodeString(expected.Token))))
+		if position == 4 || position == 5 {
+			// These bear the backup's hold as well as its recorded commit.
+			expected.RemainingUnits -= 40_000_000_000_401
+		}
+		if budget.RemainingUnits != expected.RemainingUnits || budget.ConsentWithdrawn != expected.IsWithdrawn {
+			t.Errorf("budget at position %d is %v, and the truth is %+v", position, budget, expected)
+		}
+	}
+	if accessLog := string(testutil.Must(cluster.runCommand("auditor", "audit", "access"))); !strings.Contains(accessLog, `"open"`) {
+		t.Errorf("access log is %s, expected the transaction that was open in the backup", accessLog)
+	}
+	for _, key := range []string{"open", "gap", "late"} {
+		// A repeated commit is answered from the recorded outcome.
+		cluster.commitTransaction(key)
+	}
+	testutil.Must(cluster.runCommand("auditor", "audit", "verify", "audit.jsonl", "--live"))
 }
 
 func TestPrepareAsksWhetherARestoreOfSecondVersionWasApplied(t *testing.T) {

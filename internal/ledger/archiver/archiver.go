@@ -89,7 +89,9 @@ type group struct {
 	// These are of the newest snapshot that this node knows.
 	snapshotSettingsVersion uint64
 	snapshotPrecedesWaits   bool
-	markTime                time.Time
+	// countedBillionths is the share of the latest counted segment with entries of the group.
+	countedBillionths uint64
+	markTime          time.Time
 	// costUnits is a buffer.
 	costUnits []uint64
 }

@@ -30,6 +30,7 @@ type countedRun struct {
 	group                    *group
 	previousIndex, lastIndex uint64
 	stated                   archive.StatedShare
+	billionths               uint64
 }
 
 // segmentLoop belongs to the goroutine of [Archiver.writeSegments].
@@ -119,18 +120,23 @@ func (loop *segmentLoop) countWrites() {
 			loop.segmentCount.Add(1)
 		}
 		for _, run := range loop.runsByWrite[write] {
-			loop.updateGate(run.group, func() { run.group.gate.CountRun(run.previousIndex, run.lastIndex, run.stated) })
+			loop.updateGate(run.group, func() {
+				run.group.gate.CountRun(run.previousIndex, run.lastIndex, run.stated)
+				run.group.countedBillionths = run.billionths
+			})
 			loop.proposeMark(run.group)
 		}
 		delete(loop.runsByWrite, write)
 	}
 }
 
-// proposeMark tells the other replicas how far the archive has come, unless they know or were told recently.
+// proposeMark tells the other replicas how far the archive has come, unless they know or were told recently. A restore
+// charges the share that a group's last entry was written with, so an idle group also gets a mark when the share changes.
 func (archiver *Archiver) proposeMark(group *group) {
 	mark, _ := archiver.lockGate(group)
 	index, now := group.gate.GetRestorableIndex(), time.Now()
-	isDue := group.isLeading && index > mark.CoveredIndex && now.Sub(group.markTime) >= markInterval
+	hasOtherShare := index > 0 && group.countedBillionths != archiver.getSettings().GetMaxUnarchivedBillionths()
+	isDue := group.isLeading && (index > mark.CoveredIndex || hasOtherShare) && now.Sub(group.markTime) >= markInterval
 	if isDue {
 		group.markTime = now
 	}
@@ -228,7 +234,8 @@ func (loop *segmentLoop) readRuns(ctx context.Context, segment *archive.Segment)
 		group := loop.groups[sharding.GroupID(loop.groupIDs[(first+offset)%len(loop.groupIDs)])]
 		run, stated := loop.readRun(ctx, group, segment.MaxUnarchivedBillionths, &remainingBytes)
 		if len(run.Entries) > 0 {
-			runs, loop.hasWritten[group.id] = append(runs, countedRun{group, run.PreviousIndex, run.GetLastIndex(), stated}), true
+			counted := countedRun{group, run.PreviousIndex, run.GetLastIndex(), stated, segment.MaxUnarchivedBillionths}
+			runs, loop.hasWritten[group.id] = append(runs, counted), true
 		} else {
 			loop.proposeMark(group)
 		}

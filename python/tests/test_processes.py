@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -127,15 +128,17 @@ def test_progress_is_reported_although_a_further_result_has_arrived(monkeypatch)
     def start_task_and_wait(scheduler, *arguments):
         """On a busy machine, the worker can finish before the calling process runs again."""
         start_task(scheduler, *arguments)
-        assert all(worker.connection.poll(TIMEOUT_SECONDS) for worker in scheduler._running)
+        assert all(worker.connection.poll(60) for worker in scheduler._running)
+        clock.monotonic.return_value += 1000
 
-    start_task = _scheduler.RoundScheduler._start_task
+    study = create_study(lambda: None, list(range(100)), patient_count=100)
+    patient_sum, start_task = study.run_round([0]), _scheduler.RoundScheduler._start_task
     monkeypatch.setattr(_scheduler.RoundScheduler, "_start_task", start_task_and_wait)
-    monkeypatch.setattr(_scheduler, "_PROGRESS_REPORT_SHARE", 0.5)
-    study = create_study(lambda: time.sleep(0.01), list(range(1000)), patient_count=1000)
-    total = study.run_round(timeout_seconds=TIMEOUT_SECONDS)
-    assert 0 < len(study.gradient_norms) < 1000
-    check_results(total, len(study.gradient_norms) * study.run_round([0]))
+    # Each patient takes 1000 s of this clock, so 90% of the time is over after the 19th.
+    monkeypatch.setattr(_scheduler, "time", clock := Mock(monotonic=Mock(return_value=time.monotonic())))
+    total = study.run_round(timeout_seconds=20_500)
+    assert len(study.gradient_norms) == 19
+    check_results(total, 19 * patient_sum)
 
 
 def cancel_call():

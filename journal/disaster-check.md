@@ -24,7 +24,7 @@ released hold, and for a committed round the difference between its reserved and
 
 That rule alone would excuse a restore that lost every outcome. So the test also measures the age of the oldest acknowledged end that a restore
 lacks, from the moment that the first node was killed or the archive cut off, and allows 3 s. It counts apart the persons whose bound needs those holds:
-4% to 6% of them, and 12% when the ledger ran on without any location. **With only the holds open at the instant of the loss, the bound is
+5% to 7% of them, and 12% when the ledger ran on without any location. **With only the holds open at the instant of the loss, the bound is
 false for them.** No archive that lets a release be answered without a wait can meet that reading.
 
 ## Results on real processes
@@ -32,9 +32,32 @@ false for them.** No archive that lets a release be answered without a wait can 
 `make disaster-test`, seed 1, seven deployments at a time, on 32 shared cores with a load average of 45 to 145. Three nodes, four shards, three periodic studies with a
 period of 2 s, and a snapshot every 2 s, so that snapshots and pruning coincide with the losses. Each deployment is restored five times in a row.
 
+| Scenario | Losses | Wrong answers | Acknowledged imports, withdrawals, merges, stops | Persons compared; whose bound needs the tail | Oldest lost end |
+| --- | --- | --- | --- | --- | --- |
+| A directory | 50 | 0 | 880, 591, 250, 320 | 14,665; 773 | 0.29 s |
+| S3 | 50 | 0 | 597, 383, 179, 255 | 14,082; 692 | 0.24 s |
+| One of two locations down | 50 | 0 | 2,011, 1,390, 588, 785 | 18,488; 933 | 0.43 s |
+| Both down | 50 | 0 | 689, 423, 203, 373 | 14,140; 1,738 | 0.39 s |
+| An old majority | 50 | 0 | 827, 551, 260, 434 | 14,635; 766 | 0.17 s |
+
+With one location down, 273 of 273 rounds were on time, with a median of 0.21 s. With both down, the last hold ended after 31.8 s; the longest timeout is 30 s.
+
+**Seed 2 missed the rounds' times on an overloaded machine.** It ran ten deployments at a time, after the fixes of the snapshots, at a load average of up to 330.
+The directory, both locations down and the old majority passed 50 losses each. But in 8 of the 10 deployments with one location down, a study released no round for two
+minutes, and the run was stopped before that scenario and S3 had finished.
+
+- Each time the directory was down, so the shared S3 server was the only location. A direct one-byte write to it took up to 1.7 s.
+- The scenario with only S3, and no fault, stalled in the same minutes. Seven deployments resumed within the same 11 s.
+- The aggregators logged "the attempt opened too late for its slot".
+
+25 more losses of that scenario, at a load average of 110 to 190, gave no wrong answer, and 175 of 252 rounds on time, against 16 of 18 with both locations.
+The S3 server's median rose from 9 ms to about 90 ms during that run, which the test now logs. So a round is on time only if the fastest working location is: it waits
+for that location twice, and each wait is a write and a listing. A period of 2 s does not survive writes of about a second.
 
 ## Results in the simulation
 
+600 seeds had 1,076 restores. Another 400, with damaged objects and up to 6 s behind the fence, had 508, and 135 refusals of a damaged archive. After the fix below, none broke a guarantee.
+A seed takes about 1 s of CPU time.
 
 **Seed 71 found an overcharge.** A decision group discards a decision once the shard confirms it. The restore kept the discarded ones while it replayed the log, but not those
 that the group's newest snapshot had already discarded. If the shard's archived log ended before the settlement, the hold was charged in full although the transaction read as

@@ -243,6 +243,7 @@ func (run *deploymentRun) failOneLocation() (*ledgerState, time.Time) {
 		// A location counts as stalled after 5 s.
 		run.sleepRandomly(5 * roundPeriod)
 	}
+	run.logStep("one location was down, with " + run.site.describeServerLatency())
 	if run.degraded.endTime = time.Now(); run.random.IntN(2) == 0 {
 		run.site.setAllLocations(locationUp)
 		run.sleepRandomly(roundPeriod)

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,7 +57,10 @@ type site struct {
 	proxy              *httptest.Server
 	operator, hospital *client.Ledger
 	agents             []*client.Agent
-	isClosed           bool
+	// requestDurations has the time that the S3 server took for each request.
+	requestDurations []time.Duration
+	requestMutex     sync.Mutex
+	isClosed         bool
 }
 
 // openSite starts no process. It has the keys of earlier, or new ones if that is nil.
@@ -219,6 +223,21 @@ func (site *site) newProxy() http.Handler {
 			return
 		}
 		request.Body = io.NopCloser(bytes.NewReader(body))
+		startTime := time.Now()
 		forwarder.ServeHTTP(response, request)
+		site.requestMutex.Lock()
+		defer site.requestMutex.Unlock()
+		site.requestDurations = append(site.requestDurations, time.Since(startTime))
 	})
+}
+
+// describeServerLatency tells a slow S3 server from a slow ledger. A round waits for two writes and two listings.
+func (site *site) describeServerLatency() string {
+	site.requestMutex.Lock()
+	defer site.requestMutex.Unlock()
+	latest := slices.Sorted(slices.Values(site.requestDurations[max(0, len(site.requestDurations)-500):]))
+	if len(latest) == 0 {
+		return "no S3 request"
+	}
+	return fmt.Sprintf("a median of %v for the latest %d S3 requests", latest[len(latest)/2], len(latest))
 }

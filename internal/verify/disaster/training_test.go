@@ -168,8 +168,8 @@ func (load *load) waitForRounds(situation string) {
 			attempts, err := load.site.operator.ListAttempts(load.t.Context(), &pomonav1.ListAttemptsRequest{
 				Study: studies[0].name, FirstRound: firstRounds[studies[0]], Limit: 10,
 			})
-			load.t.Fatalf("violation: study %s has released no round in %v %s; its attempts are {%v}, with error %v",
-				studies[0].name, stepTimeout, situation, attempts, err)
+			load.t.Fatalf("violation: study %s has released no round in %v %s, with %s; its attempts are {%v}, with error %v",
+				studies[0].name, stepTimeout, situation, load.site.describeServerLatency(), attempts, err)
 		}
 	}
 }

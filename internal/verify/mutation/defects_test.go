@@ -196,8 +196,8 @@ var defects = []defect{
 	{"archive_ignores_fence", "archive/control.go", []string{"case slices.Contains(names, fencePrefix+formatEpoch(epoch)):", "case false:"}, archiveChecks},
 	{"archive_counts_failed_write", "archive/writer.go", []string{"failed, writer.hasLastFailed = append(failed, write), true", "counted = append(counted, write)"}, archiveChecks},
 	{"archive_forgets_unarchived_costs", gatePath, []string{"	gate.sealed.addCosts(gate.open.lastIndex, gate.open.units)\n", ""}, archiveChecks},
-	{"archive_ignores_inherited_costs", gatePath, []string{"max(gate.inheritedIndex, barrierIndex)", "barrierIndex"}, gateChecks},
-	{"archive_admits_unarchived_patient", gatePath, []string{"max(gate.inheritedIndex, barrierIndex)", "gate.inheritedIndex"}, archiveChecks},
+	{"archive_ignores_inherited_costs", gatePath, []string{"max(gate.inheritedIndex, barrierIndex)", "barrierIndex"}, []check{gateTests}},
+	{"archive_admits_unarchived_patient", gatePath, []string{"max(gate.inheritedIndex, barrierIndex)", "gate.inheritedIndex"}, gateChecks},
 	{"archive_ignores_dropped_entries", gatePath, []string{"gate.startIndex, gate.writtenIndex = appliedIndex, appliedIndex", "gate.writtenIndex = appliedIndex"}, archiveChecks},
 	{"archive_raises_share_early", gatePath, []string{"= min(gate.billionths, billionths), false", "= billionths, false"}, gateChecks},
 	{"archive_omits_wait_of_withdrawal", rulesPath, []string{

@@ -43,6 +43,9 @@ now hold several entries. Combinations of hospitals may take only the first quar
 At a load of up to 270, an earlier run took 1.5 to 1.9 times as long with 600. A profile showed 1.08 times the CPU time in `Apply`, and the rest is
 probably the latency of five times as many calls.
 
+On a quiet 32-core machine, at commit 46fad258, three runs of `BenchmarkImportPriorSpend` imported 3 million patients with separate values in 1.47, 2.20 and 1.46 s
+through 60 hospitals, and in 1.55, 1.54 and 1.43 s through 600. Shared values took 1.39, 1.36 and 1.26 s, and 1.41, 1.31 and 1.21 s. The medians' ratios are 1.05 and 0.96.
+
 ## The migration
 
 Converting a record when a command first touches it, as version 3 did, keeps every old format alive in every code path. Instead the leader proposes

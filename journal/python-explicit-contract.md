@@ -94,6 +94,9 @@ Without an agent, at a mean of 3 rows and 1,500 patients, the other models' rati
 With 200,000 patients of 2 rows on average and a small network, a training round took 3 to 4 s on one core, and an evaluation 7 s. Loading and checking took 4 s for a
 `TensorDataset`, 8 s for `train_study`, and 19 s for a dataset that is read item by item.
 
+On a quiet 32-core machine, three alternating runs of the dense model gave these median CPU seconds a round, for 54517a6 and then 46fad258. One row: 0.188, 0.217 and 0.221
+against 0.186, 0.181 and 0.180. Three rows: 0.554, 0.586 and 0.590 against 0.590, 0.669 and 0.601, which is 1.06, 1.14 and 1.02 times. The other models were not repeated there.
+
 ## What no design can fix
 
 **Meaning.** A function that divides by its own weights, a feature that was scaled by the cohort's mean, and a row under the wrong token are all valid

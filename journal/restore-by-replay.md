@@ -38,7 +38,14 @@ shared, at a load of 30 to 50, so the times are rough.
 The first design replayed the shards first, so that their holds could select the decisions to keep. One pass needs only a lower bound of each shard's
 position, which is also less code. I expected the buffer to matter most, from a profile in which Pebble had half of the CPU. Measured by itself, on
 newer code of the shards, it gained only 13% of the CPU. Enrollment is still 40% of it here, because this log has all of it.
-[Performance](../docs/performance.md#restore) has the longer run.
+
+On the same busy machine, 150 s of `consortium.json` with 8 clients and 5,000 parameters left 800 MB of log, with the enrollments, 750 rounds and 300,000 transactions.
+`prepare` took 18 s, 131 CPU s and 3.3 GB, and every replica had recovered after 22 s. From that ledger's snapshots, 680 MB, it took 6.4 s, 29 CPU s and 2.0 GB, and 12 s in all.
+
+The full run came later, at commit 46fad258 on a quiet machine: 570 s of `consortium.json` on the production topology, with 3.5 GB of log, 4.3 GB of snapshots and 1.2 GB of models.
+In three restores with a warm page cache, `prepare` took 14.4, 24.6 and 16.5 s, and every replica had recovered after 53.7, 55.5 and 50.2 s. So the replay is
+no longer most of the time. It may also have covered less than the whole log, because the ledger had taken 42 snapshots of its 21 groups.
+[Performance](../docs/performance.md#restore) has the commands.
 
 ## What went wrong
 

@@ -112,9 +112,17 @@ func (trainingClient *trainingClient) computeGradients(ctx context.Context, mode
 		return errSimulatedDropout
 	}
 	weights := viewNetwork(model.GetWeights())
-	return update.AddGradients(ctx, func(_ context.Context, patient client.PatientIndex) ([]float32, error) {
-		gradient := make([]float32, model.GetParameterCount())
+	// All clients share this process, so each uses one goroutine and one buffer. With AddGradients' goroutines for each client,
+	// the race detector spends seconds in the kernel, and the clients miss their deadlines.
+	gradient := make([]float32, model.GetParameterCount())
+	for _, patient := range update.GetPatients() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		weights.computeGradient(gradient, trainingClient.records[patient])
-		return gradient, nil
-	})
+		if err := update.AddGradient(patient, gradient); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -106,9 +106,13 @@ mutation-test:
 PYTHON_MODULES = build hatchling mypy pip pytest ruff safetensors sklearn torch
 CHECK_PYTHON_MODULES = $(PYTHON) -c 'import importlib.util, sys; sys.exit(not all(map(importlib.util.find_spec, sys.argv[1:])))' $(PYTHON_MODULES) 2>/dev/null
 
+# pytest runs one test at a time, so each file gets its own process, and PYTHON_JOBS of them run at once.
 # REQUIRE_PYTHON=1 fails instead of skipping.
+PYTHON_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 4)))
 test-python:
-	@if $(CHECK_PYTHON_MODULES); then $(PYTHON) -m pytest python; else \
+	@if $(CHECK_PYTHON_MODULES); then echo python/tests/test_*.py | xargs -n 1 -P $(PYTHON_JOBS) sh -c \
+		'if output=$$($(PYTHON) -m pytest --quiet "$$0" 2>&1); \
+		then echo "ok   $$0 $$(echo "$$output" | tail -n 1)"; else echo "FAIL $$0"; echo "$$output"; exit 1; fi'; else \
 		echo "SKIPPED the Python tests: $(PYTHON) lacks one of $(PYTHON_MODULES). 'make python-environment' installs them."; \
 		test -z "$(REQUIRE_PYTHON)"; fi
 

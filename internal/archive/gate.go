@@ -137,13 +137,19 @@ func (gate *Gate[Waiter]) fitsShare(costUnits []uint64, policies []*pomonav1.Pol
 	return true
 }
 
+// RecordTerm records that the entry at index has term, so every result of an earlier leader precedes index. Any entry
+// is a valid bound. An early one keeps an outage that starts later in the term from failing every cost.
+func (gate *Gate[Waiter]) RecordTerm(index, term uint64) {
+	if term > gate.term {
+		gate.term, gate.inheritedIndex = term, index-1
+	}
+}
+
 // AdmitCosts reports whether the result of the entry at index and term may leave at once, and then counts its costs.
 // barrierIndex is that of the last entry, such as an enrollment, on which a cost must not depend unless it is archived.
 // It may modify costUnits.
 func (gate *Gate[Waiter]) AdmitCosts(index, term, barrierIndex uint64, costUnits []uint64, policies []*pomonav1.Policy) bool {
-	if term > gate.term {
-		gate.term, gate.inheritedIndex = term, index-1
-	}
+	gate.RecordTerm(index, term)
 	if gate.IsArchived(index) {
 		return true
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
+	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
 // This file has what an archiver needs of a host. replica/archive.go explains the marks.
@@ -34,6 +35,14 @@ func (host *Host) GetAppliedIndex(groupID uint32) uint64 {
 		return 0
 	}
 	return runner.getView().appliedIndex
+}
+
+// ReadAppliedPosition returns the index and the term of the last entry that the local replica has applied.
+func (host *Host) ReadAppliedPosition(ctx context.Context, groupID uint32) (index, term uint64, err error) {
+	position, _, err := callCore(ctx, host, groupID, func(core *replica.Replica, done func(wire.Position)) {
+		done(core.GetAppliedPosition())
+	})
+	return position.Index, position.Term, err
 }
 
 // ReadLog passes to visit the commands of each applied entry after afterIndex, in order, until visit returns false. visit

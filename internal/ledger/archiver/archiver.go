@@ -172,7 +172,15 @@ func (archiver *Archiver) LeadGroup(ctx context.Context, id sharding.GroupID, _ 
 			return
 		}
 	}
-	archiver.updateGate(group, func() { group.isLeading = true })
+	index, term, err := archiver.host.ReadAppliedPosition(ctx, uint32(id))
+	if err != nil {
+		// The term has ended, or the replica has stopped.
+		return
+	}
+	archiver.updateGate(group, func() {
+		group.isLeading = true
+		group.gate.RecordTerm(index, term)
+	})
 	defer archiver.updateGate(group, func() { group.isLeading = false })
 	var running sync.WaitGroup
 	switch id.GetKind() {

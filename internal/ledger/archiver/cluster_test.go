@@ -101,7 +101,7 @@ func TestOutageOfEveryLocationLosesNothing(t *testing.T) {
 	kept, duplicate := makeToken(4), makeToken(5)
 	testutil.Must(f.operator.MergePatients(f.ctx, &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}))
 	large, small := &pomonav1.Mechanism{NoiseMultiplier: largeCostMultiplier}, &pomonav1.Mechanism{NoiseMultiplier: smallCostMultiplier}
-	for key, number := range map[string]int{"released": 0, "committed": 1, "first of the term": 2} {
+	for key, number := range map[string]int{"released": 0, "committed": 1, "open": 2} {
 		testutil.RequireNoError(t, f.reservePatient(f.ctx, key, number, large))
 	}
 	first.setMounted(t, false)
@@ -155,6 +155,22 @@ func TestOutageOfEveryLocationLosesNothing(t *testing.T) {
 	if !replayed.getBalance(4).ConsentWithdrawn || released.RemainingUnits != capacityUnits || len(committed.Holds) > 0 ||
 		committed.RemainingUnits == capacityUnits {
 		t.Errorf("balances are %v, %v and %v, expected a withdrawal, a refund and a charge", replayed.getBalance(4), released, committed)
+	}
+}
+
+func TestFirstSmallTransactionOfATermContinuesInAnOutage(t *testing.T) {
+	t.Parallel()
+	directory := newMount(t)
+	f := startFixture(t, localcluster.Options{ArchiveLocations: []string{directory.path}})
+	f.enrollPatients(0, 2)
+	f.waitUntilCaughtUp()
+	directory.setMounted(t, false)
+	f.waitForFailures(0)
+	// The withdrawal is an unarchived entry of the current term, which precedes the hold.
+	testutil.RequireErrorText(t, f.withdrawPatient(f.newBriefContext(), 0), "repeat the call")
+	for number := range 2 {
+		mechanism := &pomonav1.Mechanism{NoiseMultiplier: smallCostMultiplier}
+		testutil.RequireNoError(t, f.reservePatient(f.newBriefContext(), fmt.Sprint("small-", number), number, mechanism))
 	}
 }
 

@@ -50,6 +50,9 @@ func (replica *Replica) GetArchiveMark() ArchiveMark {
 // Any thread may call it.
 func (replica *Replica) GetBarrierIndex() uint64 { return replica.applier.archive.barrierIndex.Load() }
 
+// GetAppliedPosition returns the index and the term of the last applied entry.
+func (replica *Replica) GetAppliedPosition() wire.Position { return replica.applied }
+
 // loadArchiveState follows the opening of a checkpoint, whose commands are unknown.
 func (applier *applier) loadArchiveState() {
 	mark := &ArchiveMark{}

@@ -142,6 +142,9 @@ func TestRehearsalChangesNothingInProduction(t *testing.T) {
 			t.Error("the rehearsal acknowledged a withdrawal, expected a refusal")
 		}
 		rehearsed := rehearsal.waitForRecovery().Ledger
+		if status := string(testutil.Must(rehearsal.runCommand("admin", "status", "--skip-trustees"))); !strings.Contains(status, `"rehearsal": true`) {
+			t.Errorf("status is %s, expected it to mark the rehearsal", status)
+		}
 		if control := readControl(); len(control.FencedEpochs) > 0 || len(control.Records) != 1 || control.Records[""].LedgerId == rehearsed.Id {
 			t.Errorf("production's archive has %v, expected no fence, and only its own record under another ID than %x", control, rehearsed.Id)
 		}

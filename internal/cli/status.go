@@ -182,7 +182,9 @@ func printReport(writer io.Writer, report *health.Report) {
 	if report.IsRebalancing {
 		fmt.Fprintln(writer, "\nReplicas are moving between nodes.")
 	}
-	if report.IsReady && len(report.Trustees) == 0 {
+	if report.IsReady && report.IsRehearsal {
+		fmt.Fprintln(writer, "\nThe rehearsal is ready. It is not the production ledger.")
+	} else if report.IsReady && len(report.Trustees) == 0 {
 		fmt.Fprintln(writer, "\nThe ledger and the aggregators are ready. The trustees were not checked.")
 	} else if report.IsReady {
 		fmt.Fprintln(writer, "\nThe cluster is ready.")

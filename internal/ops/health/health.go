@@ -15,6 +15,8 @@ type Report struct {
 	IsReady          bool   `json:"ready"`
 	IsRebalancing    bool   `json:"rebalancing"`
 	PlacementVersion uint64 `json:"placement_version"`
+	// IsRehearsal is set for the rehearsal of a restore, which serves only reads.
+	IsRehearsal bool `json:"rehearsal,omitempty"`
 	// LedgerID is empty if the node that answered knows none.
 	LedgerID       string          `json:"ledger_id,omitempty"`
 	Nodes          []Node          `json:"nodes"`

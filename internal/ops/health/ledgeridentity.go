@@ -7,6 +7,7 @@ import (
 
 // addLedgerIdentity takes nil from a node of version 3.
 func (report *Report) addLedgerIdentity(ledger *pomonav1.LedgerIdentity) {
+	report.IsRehearsal = ledger.GetIsRehearsal()
 	if ledger.GetId() != 0 {
 		report.LedgerID = identity.LedgerID(ledger.GetId()).String()
 	}

@@ -159,6 +159,23 @@ func TestPrepareAsksWhetherARestoreOfSecondVersionWasApplied(t *testing.T) {
 	}
 }
 
+// Version 3's 'backup create' writes no reference to the archive, even if the nodes are at version 4. Receipts do not
+// cover such a ledger's gap, and their replay would miss a duplicate's prior spend.
+func TestPrepareRefusesABackupOfFourthVersionWithoutItsArchive(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, singleNodeTopology)
+	cluster.enrollTokens("standard", makeTokens("patient", 1), 5)
+	id := cluster.createBackup()
+	cluster.destroyLedger()
+	source := cluster.openRepository()
+	index := testutil.Must(source.ReadIndex(t.Context(), id))
+	index.Archive = nil
+	testutil.Must(source.NewWriter(index, nil).Commit(t.Context()))
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(cluster.workDirectory, "cluster", "receipts"), 0o700))
+	_, err := cluster.prepareReleasedBackup(lostLedger{LostAt: time.Now().Format(time.RFC3339Nano)}, "--no-receipts-from=_operator,hospital-0")
+	testutil.RequireErrorText(t, err, "has cluster version 4")
+}
+
 // The nodes of an earlier release have no fence, so a paused majority of them would be a second ledger.
 func TestPrepareOfAnEarlierBackupRefusesPausedNodes(t *testing.T) {
 	t.Parallel()

@@ -177,6 +177,10 @@ func (state *preparation) computeShare(policyID int, units uint64) float64 {
 
 // openShard enters version 3, in whose format prior spend is replayed. A restored cluster starts at a version no lower.
 func openShard(id sharding.GroupID, space *repository.KeySpace) (*budget.Shard, error) {
+	if versioned.HasEntered(space, clusterversion.Fourth) {
+		return nil, fmt.Errorf("%s of the backup has cluster version %d, whose gap no receipts cover: restore from the archive, "+
+			"with a ledger node's --config and without --repository", id, clusterversion.Fourth)
+	}
 	if !versioned.HasEntered(space, clusterversion.Third) {
 		versioned.WriteVersion(space, clusterversion.Third)
 	}

@@ -37,6 +37,8 @@ type mergedToken struct {
 	// separateDeclarations have [budget.Declaration.IsSeparate]. spend is set for a duplicate.
 	separateDeclarations []budget.Declaration
 	spend                budget.DuplicateSpend
+	// namedDeclarations name this token, whichever token they are replayed for.
+	namedDeclarations []budget.Declaration
 	// totals is set for a kept token. They are the values that were declared after the person's last merge.
 	totals []budget.Declaration
 }
@@ -221,6 +223,7 @@ func (state *preparation) loadPersons(ctx context.Context, restored *catalog.Cat
 	}
 	for _, declared := range declarations {
 		token := tokensByDigest[declared.Digest]
+		token.namedDeclarations = append(token.namedDeclarations, declared)
 		token.kept.hasNewValue = token.kept.hasNewValue || token.isNewValue(declared)
 		if token.isPersonTotal(declared) {
 			declared.Digest = token.kept.getDigest()
@@ -372,6 +375,9 @@ func (state *preparation) replayMerges(number uint32, shard *budget.Shard) (unfi
 				spends = append(spends, duplicate.spend)
 			}
 			shard.RaiseMergedSpend(token.getDigest(), spends)
+		}
+		for _, declared := range token.namedDeclarations {
+			shard.RestoreValueAfterMerge(declared)
 		}
 		// Only a repetition corrects a merge that version 2 undercharged.
 		if token.mayBeCorrected && token.isFinishedInBackup() && token.backupState.OverlapUnits != math.MaxUint64 {

@@ -101,6 +101,35 @@ func TestReplayedValueConvertsAMergeOfSecondVersion(t *testing.T) {
 	}
 }
 
+func TestValueAfterAMergeMigratesUnderTheTokenThatItNames(t *testing.T) {
+	policy, kept, duplicate := &pomonav1.Policy{Name: "standard", Order: 8, CapacityUnits: 100}, patient.Digest{1}, patient.Digest{2}
+	backup := writeSecondVersionMerge(t, policy, kept, duplicate)
+	declarations := []budget.Declaration{
+		{Digest: kept, Hospital: "south", Units: 6, Order: 8, DuplicateCount: 1},
+		{Digest: duplicate, Hospital: "south", Units: 4, Order: 8, DuplicateCount: 1},
+	}
+	state := &preparation{backup: backup, access: &accessLog{}, shards: []*shardEvidence{{declarations: slices.Clone(declarations)}}}
+	restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
+	restored.JoinPersons(&statev1.RecordMerge{KeptDigest: kept[:], DuplicateDigest: duplicate[:]})
+	testutil.RequireNoError(t, state.loadPersons(t.Context(), restored))
+	space := backup.Source.OpenKeySpace(t.Context(), backup.Index.Groups[0])
+	shard := testutil.Must(openShard(sharding.MakeShardID(0), space))
+	state.replayMerges(0, shard)
+	versioned.WriteVersion(space, clusterversion.Fourth)
+	shard.Apply(statestore.Marshal(&statev1.ShardCommand{
+		Operation: &statev1.ShardCommand_MigratePriorSpend{MigratePriorSpend: &statev1.MigratePriorSpend{}},
+	}))
+	for position, token := range state.shards[0].merged {
+		testutil.RequireNoError(t, token.readBalance(shard))
+		entries, expectedUnits := token.backupBalance.SpendEntries.Entries, declarations[position].Units
+		if !slices.ContainsFunc(entries, func(entry *statev1.SpendEntry) bool {
+			return entry.Origin == statev1.SpendOrigin_SPEND_ORIGIN_UNSPECIFIED && entry.Hospital == "south" && entry.Values[0].Units == expectedUnits
+		}) {
+			t.Errorf("token %d has the entries %v, expected one of %d units with the ID of south's import", position, entries, expectedUnits)
+		}
+	}
+}
+
 func TestAnsweredValueIsNotInterrupted(t *testing.T) {
 	repeated, other := budget.Declaration{Units: 1, IsSeparate: true}, budget.Declaration{Units: 2, IsSeparate: true}
 	shard := &shardEvidence{declarations: []budget.Declaration{repeated, repeated, other}, unansweredPositions: []int{0, 2}}

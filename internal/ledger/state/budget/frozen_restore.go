@@ -2,6 +2,7 @@ package budget
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -87,6 +88,24 @@ func (shard *Shard) RestoreDeclaration(declared Declaration) {
 		record.PriorSpendValues = addPriorValue(record.PriorSpendValues, declared.makeValue())
 		shard.store.Set(makeLostPatientKey(declared.Digest), statestore.Marshal(record))
 	}
+}
+
+// RestoreValueAfterMerge stores declared at the merged token that it names, as the lost ledger did. The migration takes
+// the value's ID from this copy, and may delete the kept token's. It follows [Shard.ReplayMerge].
+func (shard *Shard) RestoreValueAfterMerge(declared Declaration) {
+	index, found := shard.findPatient(declared.Digest, "")
+	if !found {
+		return
+	}
+	record, value := shard.readConvertedPriorSpend(index), declared.makeValue()
+	if slices.ContainsFunc(record.PriorSpend.Values, func(earlier *statev1.PriorSpendValue) bool {
+		return earlier.DuplicateCount == 0 && impliesValue(earlier, value)
+	}) {
+		return
+	}
+	value.DuplicateCount = countDuplicates(record.Merge)
+	record.ValuesAfterMerge = addPriorValue(record.ValuesAfterMerge, value)
+	shard.writePriorSpend(index, record)
 }
 
 // DuplicateSpend is the spend of one duplicate in a backup.

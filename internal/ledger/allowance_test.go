@@ -67,6 +67,23 @@ func TestCeilingLimitsStudies(t *testing.T) {
 	testutil.Must(f.researcher.CreateStudy(f.ctx, newStudyRequest("later", 4)))
 }
 
+// The ceiling bounds each study, and nothing bounds the sum over one researcher's studies.
+func TestStudiesOfOneResearcherShareTheCeiling(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	// A round costs 0.29 of the capacity, so the ceiling allows one round.
+	f.setCeiling("standard", 0.3)
+	for _, study := range []string{"first", "second", "third"} {
+		defer f.startStudy(newStudyRequest(study, 4))()
+		checkEqual(t, "rounds of "+study, f.runUntilPaused(study, f.indexes[0]), []uint64{1})
+	}
+	f.checkBudget(0, 3*costUnits, 0)
+	if t.Failed() {
+		t.Fatal("the later studies were not charged: if the bug is fixed, make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: one researcher's studies spend 0.87 of an allowance under a ceiling of 0.3")
+}
+
 func TestCeilingLimitsTransactions(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)

@@ -54,6 +54,18 @@ minutes, and the run was stopped before that scenario and S3 had finished.
 The S3 server's median rose from 9 ms to about 90 ms during that run, which the test now logs. So a round is on time only if the fastest working location is: it waits
 for that location twice, and each wait is a write and a listing. A period of 2 s does not survive writes of about a second.
 
+**A repetition of seed 2 missed the times too, and its machine was not quiet either.** It ran at 40938627, five deployments at a time. It began at a load average of 15. Three minutes later the
+host took about 60% of the virtual machine's CPU time, and the load average reached 245. S3 had nearly finished by then, and the other scenario ran wholly in that period.
+
+| Scenario | Losses | Wrong answers | Acknowledged imports, withdrawals, merges, stops | Persons compared; whose bound needs the tail | Oldest lost end | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| S3 | 50 | 0 | 757, 484, 217, 271 | 14,540; 577 | 0.75 s | Passed |
+| One of two locations down | 50 | 0 | 1,291, 836, 405, 764 | 15,907; 1,394 | 1.03 s | **Failed on timing** |
+
+With one location down, 314 of 756 rounds were on time, against 46 of 54 with both. No deployment stalled for two minutes. The S3 server's median was between 4 and 175 ms.
+Overload explains late rounds with both locations, but this run does not show that it explains the difference, since the summary does not say which location was down in a late round.
+So only seed 1 supports the claim that rounds stay on time with one location down.
+
 ## Results in the simulation
 
 600 seeds had 1,076 restores. Another 400, with damaged objects and up to 6 s behind the fence, had 508, and 135 refusals of a damaged archive. After the fix below, none broke a guarantee.

@@ -8,7 +8,7 @@ The same comparison without the repeated imports found the opposite: 2 persons o
 **Cause.** Version 3 stored a value for a merged person twice: at the token that it named, and at the kept token. The migration takes the ID from the first
 copy, and deletes the second if the hospital has an entry at least as high. The restore replayed only the second, so a higher value for another token deleted it.
 
-**Fix.** The restore also stores the first copy. That history then gives the exact sum for every person. The review lists 41 of the 43 whose total exceeds
-version 3's. The other two have a value that was stated between two merges of the gap, which is a documented limit.
+**Fix.** The restore also stores the first copy. That history then gives the exact sum for every person. The review at first missed 2 of the 43 whose total
+exceeds version 3's: a value between two merges of the gap is replayed as if it preceded both. The migration now marks such an entry too.
 
 **Test.** `TestValueAfterAMergeMigratesUnderTheTokenThatItNames`.

@@ -9,3 +9,5 @@ Version 3's `backup create` never writes that reference.
 **Fix.** `restore prepare` refuses such a backup, and points to the archive.
 
 **Test.** `TestPrepareRefusesABackupOfFourthVersionWithoutItsArchive`.
+
+A real backup of version 2 is not affected: a random history with values for duplicates in its gap restored all 68 persons exactly.

@@ -107,6 +107,8 @@ func TestValueAfterAMergeMigratesUnderTheTokenThatItNames(t *testing.T) {
 	declarations := []budget.Declaration{
 		{Digest: kept, Hospital: "south", Units: 6, Order: 8, DuplicateCount: 1},
 		{Digest: duplicate, Hospital: "south", Units: 4, Order: 8, DuplicateCount: 1},
+		// The token has this value already, as it would after the replay of one that was stated between two merges.
+		{Digest: kept, Hospital: "north", Units: 15, Order: 8, DuplicateCount: 1},
 	}
 	state := &preparation{backup: backup, access: &accessLog{}, shards: []*shardEvidence{{declarations: slices.Clone(declarations)}}}
 	restored := testutil.Must(catalog.Open(statestore.MemoryStore{}))
@@ -126,6 +128,9 @@ func TestValueAfterAMergeMigratesUnderTheTokenThatItNames(t *testing.T) {
 			return entry.Origin == statev1.SpendOrigin_SPEND_ORIGIN_UNSPECIFIED && entry.Hospital == "south" && entry.Values[0].Units == expectedUnits
 		}) {
 			t.Errorf("token %d has the entries %v, expected one of %d units with the ID of south's import", position, entries, expectedUnits)
+		}
+		if token.kept == token && !entries[0].MayRepeat {
+			t.Errorf("north's entry is %v, expected may_repeat", entries[0])
 		}
 	}
 }

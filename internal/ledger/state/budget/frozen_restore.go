@@ -98,7 +98,7 @@ func (shard *Shard) RestoreValueAfterMerge(declared Declaration) {
 		return
 	}
 	record, value := shard.readConvertedPriorSpend(index), declared.makeValue()
-	if slices.ContainsFunc(record.PriorSpend.Values, func(earlier *statev1.PriorSpendValue) bool {
+	if declared.DuplicateCount == 0 && slices.ContainsFunc(record.PriorSpend.Values, func(earlier *statev1.PriorSpendValue) bool {
 		return earlier.DuplicateCount == 0 && impliesValue(earlier, value)
 	}) {
 		return

@@ -57,8 +57,9 @@ func (shard *Shard) convertRecord(index patient.Index, earlier earlierState) *st
 	set := convertToken(index, record.PriorSpend)
 	for _, value := range record.ValuesAfterMerge {
 		entry := convertValue(originHospital, index, value)
-		entry.MayRepeat = true
 		addImportedEntry(set, entry)
+		// A restore replays a value between two merges as if it preceded both, so the entry may have it already.
+		findEntry(set, entry).MayRepeat = true
 	}
 	// A kept token of version 3 has a copy of its duplicates' values, which a restore may have lost on their own shards.
 	for _, duplicate := range record.Merge.GetDuplicates() {

@@ -64,7 +64,15 @@ host took about 60% of the virtual machine's CPU time, and the load average reac
 
 With one location down, 314 of 756 rounds were on time, against 46 of 54 with both. No deployment stalled for two minutes. The S3 server's median was between 4 and 175 ms.
 Overload explains late rounds with both locations, but this run does not show that it explains the difference, since the summary does not say which location was down in a late round.
-So only seed 1 supports the claim that rounds stay on time with one location down.
+
+**Once the host returned the CPU time, seed 2 passed.** These two runs followed, on the same product code, at a load average of 25 to 44. Each was run once.
+
+| Scenario | Losses | Wrong answers | Acknowledged imports, withdrawals, merges, stops | Persons compared; whose bound needs the tail | Oldest lost end | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| A directory | 50 | 0 | 1,212, 831, 353, 324 | 15,600; 215 | 0.15 s | Passed |
+| One of two locations down | 50 | 0 | 2,772, 1,932, 793, 818 | 20,094; 381 | 0.37 s | Passed |
+
+With one location down, 264 of 264 rounds were on time, with a median of 0.11 s and at most 0.29 s. So the timing holds on a machine with spare CPU time, and failed in all three overloaded runs of this seed.
 
 ## Results in the simulation
 

@@ -65,7 +65,7 @@ host took about 60% of the virtual machine's CPU time, and the load average reac
 With one location down, 314 of 756 rounds were on time, against 46 of 54 with both. No deployment stalled for two minutes. The S3 server's median was between 4 and 175 ms.
 Overload explains late rounds with both locations, but this run does not show that it explains the difference, since the summary does not say which location was down in a late round.
 
-**Once the host returned the CPU time, seed 2 passed.** These two runs followed, on the same product code, at a load average of 25 to 44. Each was run once.
+**Once the host returned the CPU time, seed 2 passed.** These two runs followed at d55f908e, which also has later fixes, at a load average of 25 to 44. Each was run once.
 
 | Scenario | Losses | Wrong answers | Acknowledged imports, withdrawals, merges, stops | Persons compared; whose bound needs the tail | Oldest lost end | Verdict |
 | --- | --- | --- | --- | --- | --- | --- |

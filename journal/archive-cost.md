@@ -53,3 +53,18 @@ models. Segments grow with the cohort, which here is a tenth of the full one. On
 
 The collector still has twice the samples of version 3, and a node's live heap is about 35 MB larger. The heap profile points to the templates' writes, which
 stay in a shard's write buffer until its next checkpoint. We did not confirm that.
+
+## At full size, after the changes
+
+The same command and machine type as at the top, alternating, but this time other tenants took 230 to 1,060 CPU seconds from each run.
+**Every run failed both latency limits, and the generator lagged by 1.8 to 8.2 s at p99, so none is a valid figure.** The first two pairs also had one
+violation in each run. Its text was not kept; in the earlier run with such a lag it was check 0, for the lag itself.
+
+| Pair | Service CPU s a round: 54517a6, 40938627 | The ledger nodes | Service memory, MiB | Rounds on time |
+| --- | --- | --- | --- | --- |
+| 1 | 3.41, 3.02 | 2.11, 1.86 | 14,181, 15,212 | 88.8%, 100% |
+| 2 | 3.04, 2.93 | 1.85, 1.81 | 14,366, 15,356 | 98.2%, 100% |
+| 3 | 2.87, 2.95 | 1.76, 1.86 | 14,424, 14,898 | 100%, 100% |
+
+Memory is now 3% to 7% above version 3's, and was 37% to 40% above it. The CPU's difference is lost in the noise. Only the third pair did equal work, and there it is 2.6%, with
+version 3 on the busier host. So the limit of 5% is likely met, but not shown. The runs must be repeated on a quiet host.

@@ -19,6 +19,6 @@ total reached a value that had once been corrected could not tell that it did no
 **What remains.** If north stated 30 at version 1 and south later states its own 30, that is taken for the repetition, as in version 3. The total is
 right once north repeats its file. Keeping both would double nearly every such patient with two hospitals, because a hospital without a value never says so.
 Version 1 also discarded a second hospital's value, so its totals need that repetition in any case.
-The expected failure is `TestEqualValueOfAnotherHospitalIsAddedToAFirstVersionValue`.
+That is [a limit](../first-version-prior-spend.md) that no rule removes.
 
 **Tests.** `TestSpendIDIsAddedToAnEqualFirstVersionValue`, `TestVoidFirstVersionValueHidesNoValueOfAnotherHospital` and `priorspend.txtar`.

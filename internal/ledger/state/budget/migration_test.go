@@ -257,17 +257,14 @@ func TestVoidFirstVersionValueHidesNoValueOfAnotherHospital(t *testing.T) {
 	shard.expectSpend(65, false, testValue{"south", 30, 8, false})
 }
 
-// This test shows an open bug, and is expected to fail: version 1 did not store which hospital stated a value.
-func TestEqualValueOfAnotherHospitalIsAddedToAFirstVersionValue(t *testing.T) {
-	shard := newUpgradedShard(t, 30, []string{"north"}, testValue{"south", 0, 8, false})
-	shard.migrate()
-	units := shard.applyShuffled(rand.New(rand.NewPCG(1, 0)), []testValue{{"south", 30, 8, false}})
-	// North's repetition completes the total.
-	shard.expectSpend(60, false, testValue{"north", 30, 8, false})
-	if units == 60 {
-		t.Fatal("both values count before the repetition: the bug is fixed, so make this the expected result and delete the known issue")
-	}
-	if !t.Failed() {
-		t.Skip("expected failure: south's value is taken for the repetition of north's")
+// Version 1 stored the same state whichever hospital stated a value, and whether or not it dropped the other's. So the
+// total after south's repetition is the same in both histories, and exact in each once every hospital has repeated.
+func TestFirstVersionValueIsExactOnceEveryHospitalHasRepeatedItsFile(t *testing.T) {
+	south, north := testValue{"south", 30, 8, false}, testValue{"north", 30, 8, false}
+	for expectedUnits, repetitions := range map[uint64][]testValue{30: {south}, 60: {south, north}} {
+		shard := newUpgradedShard(t, 30, []string{"north"}, testValue{"south", 0, 8, false})
+		shard.migrate()
+		shard.expectSpend(30, false, south)
+		shard.expectSpend(expectedUnits, false, repetitions...)
 	}
 }

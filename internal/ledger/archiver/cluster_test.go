@@ -93,6 +93,17 @@ func TestCallsContinueWithEitherLocationAndEachCatchesUp(t *testing.T) {
 	}
 }
 
+func TestLocationWithASlowFirstCheckGetsTheFirstSnapshots(t *testing.T) {
+	bucket := startFaultyBucket(t)
+	bucket.hasSlowMarker.Store(true)
+	f := startFixture(t, localcluster.Options{ArchiveLocations: []string{t.TempDir(), bucket.location}})
+	testutil.WaitUntil(t, "the archive is complete", func() bool { return f.getReport().Archive.IsComplete })
+	f.killLedger()
+	if namesByGroup := testutil.Must(f.openArchive(bucket.location).ListSnapshots(f.ctx)); len(namesByGroup) != shardCount+2 {
+		t.Errorf("the bucket has the snapshots %v, expected one of each of %d groups", namesByGroup, shardCount+2)
+	}
+}
+
 func TestOutageOfEveryLocationLosesNothing(t *testing.T) {
 	t.Parallel()
 	first, second := newMount(t), newMount(t)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -213,6 +214,8 @@ func (mount mount) setMounted(t *testing.T, isMounted bool) {
 type faultyBucket struct {
 	location       string
 	isHung, isFull atomic.Bool
+	// hasSlowMarker delays the read with which a node first checks the location.
+	hasSlowMarker atomic.Bool
 }
 
 func startFaultyBucket(t *testing.T) *faultyBucket {
@@ -222,6 +225,9 @@ func startFaultyBucket(t *testing.T) *faultyBucket {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		for bucket.isHung.Load() && t.Context().Err() == nil {
 			time.Sleep(10 * time.Millisecond)
+		}
+		if bucket.hasSlowMarker.Load() && request.Method == http.MethodGet && strings.Contains(request.URL.Path, "marker") {
+			time.Sleep(1500 * time.Millisecond)
 		}
 		if bucket.isFull.Load() && request.Method == http.MethodPut {
 			writer.WriteHeader(http.StatusForbidden)

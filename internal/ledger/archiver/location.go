@@ -154,6 +154,15 @@ func (archiver *Archiver) listWorkingLocations() (locations []*location, working
 	return locations, working, len(locations) == len(archiver.locations)
 }
 
+// awaitsFirstCheck reports whether a location has neither passed its first check nor failed.
+func (archiver *Archiver) awaitsFirstCheck() bool {
+	archiver.mutex.Lock()
+	defer archiver.mutex.Unlock()
+	return slices.ContainsFunc(archiver.locations, func(location *location) bool {
+		return location.openErr == nil && !location.hasCheckedKey.Load() && location.state.GetFailure(time.Now()) == nil
+	})
+}
+
 func (archiver *Archiver) guardLocation(location *location) archive.Location {
 	return archive.Location{Name: location.Name, Store: guardedStore{location.Store, func() error {
 		archiver.mutex.Lock()

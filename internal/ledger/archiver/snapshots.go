@@ -162,6 +162,10 @@ func (archiver *Archiver) waitForLog(ctx context.Context, group *group, index ui
 
 // writeSnapshot returns a snapshot that counts in at least one location.
 func (archiver *Archiver) writeSnapshot(ctx context.Context, group *group, parent *statev1.ArchiveSnapshot) (*statev1.ArchiveSnapshot, error) {
+	// A location without the first snapshot could restore nothing until its backfill, and would show no error.
+	if parent == nil && archiver.awaitsFirstCheck() {
+		return nil, errNoLocation
+	}
 	settings := archiver.getSettings()
 	locations, working, _ := archiver.listWorkingLocations()
 	locations = slices.DeleteFunc(locations, func(location *location) bool {

@@ -86,6 +86,10 @@ func (collector *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 		emit("pomona_disk_available_bytes", "The space on it that this process may still use.",
 			float64(filesystem.Bavail)*float64(filesystem.Bsize))
 	}
+	emitForNode := newEmitter(nil)
+	emitForNode("pomona_disk_syncs_total", "Syncs of files and directories in data_directory.", float64(collector.host.GetSyncCount()))
+	emitForNode("pomona_peer_messages_total", "Messages sent to other ledger nodes on the replication connections.",
+		float64(collector.host.GetSentMessageCount()))
 
 	collector.mutex.Lock()
 	defer collector.mutex.Unlock()

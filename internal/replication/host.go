@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pomona-consortium/pomona/internal/replication/latency"
 	"github.com/pomona-consortium/pomona/internal/replication/network"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
@@ -30,6 +32,7 @@ type Host struct {
 	leaderWorkers, followerWorkers workerPool
 	pacer                          pacer
 	syncLatency                    *latency.Estimator
+	syncCount                      *atomic.Uint64
 	probes                         probeSchedule
 	writes                         writeMeter
 	retentionTotal                 replica.RetentionTotal
@@ -56,7 +59,9 @@ func Open(config Config) (*Host, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Limits = config.Limits.ApplyDefaults()
-	directory, err := openDirectory(config.StorageConfig, config.Logger)
+	syncCount, storageConfig := new(atomic.Uint64), config.StorageConfig
+	storageConfig.FileSystem = syncCountingFS{cmp.Or(storageConfig.FileSystem, vfs.Default), syncCount}
+	directory, err := openDirectory(storageConfig, config.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +69,7 @@ func Open(config Config) (*Host, error) {
 		config:      config,
 		directory:   directory,
 		syncLatency: latency.NewEstimator(time.Now()),
+		syncCount:   syncCount,
 		closed:      make(chan struct{}),
 		runners:     map[uint32]*runner{},
 	}

@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/latency"
@@ -56,6 +57,8 @@ type Network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// sentMessageCount counts messages, pings and pongs.
+	sentMessageCount atomic.Uint64
 
 	unflushedMutex sync.Mutex // guards unflushed
 	// unflushed has the senders that Send has used since the last Flush.
@@ -122,6 +125,7 @@ func (network *Network) Send(message *wire.Message) {
 	} else if message.IsBulk {
 		sender = peer.bulk
 	}
+	network.sentMessageCount.Add(1)
 	sender.enqueue(frame{kind: frameMessage, message: message})
 	network.unflushedMutex.Lock()
 	defer network.unflushedMutex.Unlock()
@@ -147,6 +151,9 @@ func (network *Network) GetRoundTrip(nodeID uint64) time.Duration {
 	return network.getPeer(nodeID).roundTrip.GetEstimate(time.Now())
 }
 
+// GetSentMessageCount returns the number of messages, pings and pongs that have been queued.
+func (network *Network) GetSentMessageCount() uint64 { return network.sentMessageCount.Load() }
+
 func (network *Network) runPings() {
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
@@ -162,6 +169,7 @@ func (network *Network) runPings() {
 				peer.cancel()
 				delete(network.peers, nodeID)
 			} else {
+				network.sentMessageCount.Add(1)
 				peer.control.enqueue(frame{kind: framePing, timestamp: time.Since(network.startTime)})
 				peer.control.flush()
 			}
@@ -180,6 +188,7 @@ func (network *Network) handlePing(from uint64, received frame) {
 		return
 	}
 	if received.kind == framePing {
+		network.sentMessageCount.Add(1)
 		peer.control.enqueue(frame{kind: framePong, timestamp: received.timestamp})
 		peer.control.flush()
 	} else if roundTrip := time.Since(network.startTime) - received.timestamp; roundTrip >= 0 {

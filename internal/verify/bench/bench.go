@@ -76,13 +76,15 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	}
 	injector := fault.NewInjector(definition, options.Logger)
 	defer injector.Close()
+	var meter ledgerMeter
+	defer meter.releaseAddresses()
 	cluster, err := localcluster.Open(
 		localcluster.Options{
 			Directory:        options.Directory,
 			BinaryPath:       options.BinaryPath,
 			Topology:         topology,
 			ArchiveLocations: options.ArchiveLocations,
-			ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, injector.ConfigureProcess),
+			ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, meter.addMetricsAddresses(injector.ConfigureProcess)),
 			OmitsLedgerID:    options.Upgrade.OldBinaryPath != "",
 		},
 	)
@@ -149,17 +151,19 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	}); err != nil {
 		return nil, err
 	}
-	return measureWorkload(ctx, options, cluster, load, injector)
+	return measureWorkload(ctx, options, cluster, load, injector, &meter)
 }
 
 func measureWorkload(
 	ctx context.Context, options Options, cluster *localcluster.Cluster, load *generator.Generator, injector *fault.Injector,
+	meter *ledgerMeter,
 ) (*history.History, error) {
 	// The first rounds' patient lists are built before time zero.
 	finished := make(chan error, 1)
 	go func() { finished <- load.RunWorkload(ctx) }()
 	_ = transport.Sleep(ctx, time.Until(load.GetStartTime())) // RunWorkload returns ctx's error.
 	before := readUsage(cluster, load, injector)
+	finishCounting := meter.startCounting(ctx)
 	operated := make(chan error, 1)
 	var oldAggregatorEndTime time.Duration // set before the send to operated
 	go func() {
@@ -177,6 +181,7 @@ func measureWorkload(
 	}
 	err := <-finished
 	faultErr := errors.Join(injector.Finish(), <-operated, competingErr)
+	ledgerCounts := finishCounting()
 	if err != nil {
 		return nil, err
 	}
@@ -194,5 +199,6 @@ func measureWorkload(
 		record.Soak = &history.Soak{Samples: samples, ReplicaCount: cluster.Topology.ReplicaCount}
 	}
 	after.recordDifference(before, &record.Usage)
+	record.Usage.LedgerCounts = ledgerCounts
 	return record, nil
 }

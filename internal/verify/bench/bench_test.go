@@ -68,6 +68,9 @@ func testSafeHistory(t *testing.T, topology localcluster.Topology) {
 		if expectedCount := len(slices.Collect(population.PlanTransactions(definition))); len(record.Transactions) != expectedCount {
 			t.Errorf("the history has %d transactions, expected %d", len(record.Transactions), expectedCount)
 		}
+		if counts := record.Usage.LedgerCounts; counts.LogEntryCount == 0 || counts.SyncCount == 0 || counts.PeerMessageCount == 0 {
+			t.Errorf("LedgerCounts is %+v, expected positive counts", counts)
+		}
 		attempts := record.Models[0].Attempts
 		if index := slices.IndexFunc(attempts, func(attempt history.Attempt) bool { return attempt.IsCharged() }); index >= 0 {
 			// The clean result must depend on what was recorded.

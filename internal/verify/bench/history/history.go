@@ -302,4 +302,15 @@ type Usage struct {
 	// WANBytes counts both directions of the hospitals' requests and replies in rounds.
 	// Traffic to a relay stays within the hospital. WANBytes includes the uploads and the models.
 	WANBytes, WANUploadBytes, WANModelBytes uint64
+	// LedgerCounts is zero for a run on several machines.
+	LedgerCounts LedgerCounts
+	// StealTime is the time for which the hypervisor withheld the machine's CPUs, and MachineTime is the sum of all their states.
+	StealTime, MachineTime time.Duration
+}
+
+// LedgerCounts is the work of all ledger nodes. A count is 0 if their release does not export it.
+type LedgerCounts struct {
+	PeerMessageCount, SyncCount uint64
+	// LogEntryCount counts each entry once, however many replicas store it.
+	LogEntryCount uint64
 }

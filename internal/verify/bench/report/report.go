@@ -84,6 +84,20 @@ type Report struct {
 	WANModelBytesPerRound  *float64 `json:"wan_model_bytes_per_round"`
 	SchedulingLagP99Millis float64  `json:"scheduling_lag_p99_ms"`
 
+	// PeerMessageCount, SyncCount and LogEntryCount are of the whole ledger, for all of the load. An entry counts once, however
+	// many replicas store it. A count is nil if the ledger's release does not export it.
+	PeerMessageCount     *float64 `json:"peer_message_count"`
+	SyncCount            *float64 `json:"sync_count"`
+	LogEntryCount        *float64 `json:"log_entry_count"`
+	PeerMessagesPerRound *float64 `json:"peer_messages_per_round"`
+	SyncsPerRound        *float64 `json:"syncs_per_round"`
+	LogEntriesPerRound   *float64 `json:"log_entries_per_round"`
+	// LedgerCPUMillisPerTransaction is all CPU time of the ledger nodes, divided by TransactionCount.
+	LedgerCPUMillisPerTransaction *float64 `json:"ledger_cpu_ms_per_transaction"`
+	// StealSeconds is the time for which the hypervisor withheld the machine's CPUs. StealFraction is of all their time.
+	StealSeconds  float64  `json:"steal_s"`
+	StealFraction *float64 `json:"steal_fraction"`
+
 	Soak *soak.Result `json:"soak,omitempty"`
 
 	// LateRounds describes the first required rounds that were not on time.
@@ -143,6 +157,7 @@ func BuildFromParts(definition *workload.Workload, record *history.History, resu
 	}
 	report.addRoundFigures(record, rounds)
 	report.addTransactionFigures(record)
+	report.addUsageFigures(record.Usage)
 	report.addReleaseFigures(definition, rounds)
 	report.addReadFigures(record)
 	report.applyCriteria(definition.PassCriteria)
@@ -241,6 +256,28 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 	report.WANBytesPerRound = computeRatio(float64(record.Usage.WANBytes), releasedCount)
 	report.WANUploadBytesPerRound = computeRatio(float64(record.Usage.WANUploadBytes), releasedCount)
 	report.WANModelBytesPerRound = computeRatio(float64(record.Usage.WANModelBytes), releasedCount)
+}
+
+// addUsageFigures must follow addRoundFigures, which counts the released rounds.
+func (report *Report) addUsageFigures(usage history.Usage) {
+	convertCount := func(count uint64) (total, perRound *float64) {
+		if count == 0 {
+			return nil, nil
+		}
+		return new(float64(count)), computeRatio(count, uint64(report.ReleasedRoundCount))
+	}
+	report.PeerMessageCount, report.PeerMessagesPerRound = convertCount(usage.LedgerCounts.PeerMessageCount)
+	report.SyncCount, report.SyncsPerRound = convertCount(usage.LedgerCounts.SyncCount)
+	report.LogEntryCount, report.LogEntriesPerRound = convertCount(usage.LedgerCounts.LogEntryCount)
+	var ledgerCPUTime time.Duration
+	for name, cpuTime := range usage.ProcessCPUTimes {
+		if strings.HasPrefix(name, "ledger-") {
+			ledgerCPUTime += cpuTime
+		}
+	}
+	report.LedgerCPUMillisPerTransaction = computeRatio(convertToMillis(ledgerCPUTime), float64(report.TransactionCount))
+	report.StealSeconds = usage.StealTime.Seconds()
+	report.StealFraction = computeRatio(report.StealSeconds, usage.MachineTime.Seconds())
 }
 
 // addReleaseFigures measures starvation, inside fault windows too. The intervals without a release

@@ -70,6 +70,17 @@ func (report *Report) WriteSummary(writer io.Writer) error {
 		roleTimes = append(roleTimes, fmt.Sprintf("%s %.3f", role, report.RoleCPUSecondsPerRound[role]))
 	}
 	fmt.Fprintf(table, "CPU s a round by role\t%s\n", strings.Join(roleTimes, ", "))
+	fmt.Fprintf(table, "ledger CPU\t%s a transaction\n", FormatFigure("%.2f ms", report.LedgerCPUMillisPerTransaction))
+	for _, count := range []struct {
+		label           string
+		total, perRound *float64
+	}{
+		{"peer messages", report.PeerMessageCount, report.PeerMessagesPerRound},
+		{"syncs", report.SyncCount, report.SyncsPerRound},
+		{"log entries", report.LogEntryCount, report.LogEntriesPerRound},
+	} {
+		fmt.Fprintf(table, "%s\t%s, %s a round\n", count.label, FormatFigure("%.0f", count.total), FormatFigure("%.1f", count.perRound))
+	}
 	fmt.Fprintf(table, "disk writes\t%s a round\n", FormatFigure("%.0f bytes", report.DiskBytesPerRound))
 	fmt.Fprintf(table, "service memory, disk writes\t%d MiB, %d MiB\n",
 		report.PeakServiceMemoryBytes>>20, report.DiskBytesWritten>>20)
@@ -86,6 +97,7 @@ func (report *Report) WriteSummary(writer io.Writer) error {
 	}
 	fmt.Fprintf(table, "generator\t%.1f CPU s, p99 lag %.1f ms\n",
 		report.GeneratorCPUSeconds, report.SchedulingLagP99Millis)
+	fmt.Fprintf(table, "steal time\t%.1f s, %s of the machine\n", report.StealSeconds, FormatFigure("%.3f", report.StealFraction))
 	for _, rule := range slices.Sorted(maps.Keys(report.UncheckedCounts)) {
 		fmt.Fprintf(table, "unchecked\t%d %s\n", report.UncheckedCounts[rule], rule)
 	}

@@ -159,7 +159,7 @@ func TestBlockedGroupDoesNotDelayOthersAndLeadersSpread(t *testing.T) {
 		cluster.start(nodeID)
 		for groupID := range groups {
 			testutil.RequireNoError(t, cluster.getHost(nodeID).StartReplica(groupID, nil))
-			testutil.RequireNoError(t, cluster.getHost(nodeID).SetPreferredLeader(groupID, getPreferredLeader(groupID)))
+			testutil.RequireNoError(t, cluster.getHost(nodeID).SetLeaderRankings(groupID, []uint64{getPreferredLeader(groupID)}))
 		}
 	}
 	for groupID := range groups {

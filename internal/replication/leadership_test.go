@@ -28,7 +28,7 @@ func (cluster *testCluster) waitForOtherLeader(oldLeaderID uint64) (leaderID uin
 func (cluster *testCluster) preferLeader(preferredID uint64) {
 	cluster.t.Helper()
 	for _, nodeID := range cluster.getStatus(preferredID).Voters {
-		testutil.RequireNoError(cluster.t, cluster.getHost(nodeID).SetPreferredLeader(testGroup, preferredID))
+		testutil.RequireNoError(cluster.t, cluster.getHost(nodeID).SetLeaderRankings(testGroup, []uint64{preferredID}))
 	}
 }
 

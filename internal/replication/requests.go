@@ -265,12 +265,10 @@ func (host *Host) AnnounceStop(timeout time.Duration) {
 	running.Wait()
 }
 
-// SetPreferredLeader makes this replica, whenever it leads, hand over to nodeID
-// if that voter is healthy and up to date. Give every replica the same value;
-// zero means no preference.
-func (host *Host) SetPreferredLeader(groupID uint32, nodeID uint64) error {
+// SetLeaderRankings calls [replica.Replica.SetLeaderRankings]. Give every replica of the group the same rankings.
+func (host *Host) SetLeaderRankings(groupID uint32, rankings ...[]uint64) error {
 	_, _, err := callCore(context.Background(), host, groupID, func(core *replica.Replica, done func(struct{})) {
-		core.SetPreferredLeader(nodeID)
+		core.SetLeaderRankings(rankings...)
 		done(struct{}{})
 	})
 	return err

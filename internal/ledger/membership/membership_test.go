@@ -26,8 +26,9 @@ func TestReplaceLostNodeUnderLoad(t *testing.T) {
 	f.waitForReplicas(1, 2, 4)
 
 	f.waitForStatus(func(status *pomonav1.GetStatusResponse) error {
-		if !slices.ContainsFunc(status.Groups, func(group *pomonav1.GroupStatus) bool { return group.LeaderNodeId == 4 }) {
-			return errors.New("node 4 leads no group, expected its share")
+		leaderID := status.Groups[0].LeaderNodeId
+		if leaderID == 0 || slices.ContainsFunc(status.Groups, func(group *pomonav1.GroupStatus) bool { return group.LeaderNodeId != leaderID }) {
+			return errors.New("the groups have the same voters, expected one node to lead them all")
 		}
 		return nil
 	})

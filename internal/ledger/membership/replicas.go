@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/settlement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
 // runReplicas keeps a goroutine for each group that is on disk or placed here.
@@ -110,13 +111,18 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 }
 
 // configureReplica starts the replica unless it runs, and gives it its peers and
-// its preferred leader.
+// its preferred leaders.
 func (manager *Manager) configureReplica(current *statev1.Placement, id sharding.GroupID) error {
 	group := placement.FindGroup(current, uint32(id))
 	if err := manager.Host.StartReplica(uint32(id), placement.ListHosts(group)); err != nil || group == nil {
 		return err
 	}
-	return manager.Host.SetPreferredLeader(uint32(id), group.Voters[0])
+	// A node of version 3 hands over to the first voter, so any other preference would move the leader back and forth.
+	rankings := [][]uint64{group.Voters[:1]}
+	if current.ClusterVersion >= clusterversion.Fourth {
+		rankings = placement.RankLeaders(current, group)
+	}
+	return manager.Host.SetLeaderRankings(uint32(id), rankings...)
 }
 
 // errLeadershipChanged ends a leader's work.

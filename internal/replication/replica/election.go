@@ -35,7 +35,7 @@ func (replica *Replica) drawTicks(minimum, spread int64) int64 {
 // leader, and after a full restart there is none to wait for.
 func (replica *Replica) startElectionTimer() {
 	replica.election = electionTimer{campaignTick: replica.tickCount + 1}
-	if replica.handover.preferredLeader != replica.nodeID && len(replica.getAppliedMembership().Voters) > 1 {
+	if (replica.handover.rankings == nil || replica.getRank(replica.nodeID) != 0) && len(replica.getAppliedMembership().Voters) > 1 {
 		replica.election.campaignTick += replica.drawTicks(electionTicks/4, electionTicks/2)
 	}
 }

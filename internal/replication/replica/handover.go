@@ -42,7 +42,10 @@ var minStallTicks = [QueueCount]int64{QueueLog: ticksPerSecond, QueueApply: 3 * 
 
 // handoverState decides when a leader transfers leadership.
 type handoverState struct {
-	preferredLeader uint64
+	// rankings has the order of the preferred leaders for each spread level.
+	rankings [][]uint64
+	// preferred is the result of findPreferredLeader during the last preferredTickCount ticks.
+	preferred *peer
 	// latency estimates how long this replica would take to commit as leader.
 	latency time.Duration
 	// peakLatencies maps a node ID to the decaying maximum of the latencies that it reported to this leader.
@@ -71,9 +74,35 @@ func (state *handoverState) applyBackoff(tickCount int64) int64 {
 	return tickCount << max(state.churnTickCount/leaderChangeTicks-1, 0)
 }
 
-// SetPreferredLeader makes this replica, when it leads, hand over to nodeID if
-// that voter is healthy. Zero means no preference.
-func (replica *Replica) SetPreferredLeader(nodeID uint64) { replica.handover.preferredLeader = nodeID }
+// SetLeaderRankings makes this replica, when it leads, hand over to the first healthy voter of a ranking. There is one
+// ranking for each spread level, and the last one also applies to higher levels. A voter that it omits ranks last.
+func (replica *Replica) SetLeaderRankings(rankings ...[]uint64) { replica.handover.rankings = rankings }
+
+// getRank returns zero for the most preferred leader.
+func (replica *Replica) getRank(nodeID uint64) int {
+	if len(replica.handover.rankings) == 0 {
+		return 0
+	}
+	ranking := replica.handover.rankings[0]
+	if index := slices.Index(ranking, nodeID); index >= 0 {
+		return index
+	}
+	return len(ranking)
+}
+
+// findPreferredLeader returns the best successor that ranks before this leader and would not hand over again, or nil.
+func (replica *Replica) findPreferredLeader() (preferred *peer) {
+	bestRank := replica.getRank(replica.nodeID)
+	if bestRank == 0 {
+		return nil
+	}
+	for _, voter := range replica.listCaughtUpMembers(raft.ProgressTypePeer) {
+		if rank := replica.getRank(voter.nodeID); rank < bestRank && !isMuchSlower(2*voter.latency, replica.handover.latency) {
+			preferred, bestRank = voter, rank
+		}
+	}
+	return preferred
+}
 
 // TransferLeadership starts a transfer to the voter nodeID, which Raft abandons
 // after checkQuorumTicks. New proposals wait meanwhile.
@@ -171,8 +200,7 @@ func (replica *Replica) listSuccessors() []*peer {
 	})
 }
 
-// findSuccessor returns one of the successors with the lowest latency, or nil. The group's ID selects among
-// equals, so that a node's groups do not all move to the same follower.
+// findSuccessor returns one of the successors with the lowest latency, or nil. The ranking selects among equals.
 func (replica *Replica) findSuccessor() *peer {
 	successors := replica.listSuccessors()
 	if len(successors) == 0 {
@@ -182,7 +210,9 @@ func (replica *Replica) findSuccessor() *peer {
 	successors = slices.DeleteFunc(successors, func(voter *peer) bool {
 		return voter.latency >= fastest.latency+latencyTolerance
 	})
-	return successors[uint32(replica.group)%uint32(len(successors))]
+	return slices.MinFunc(successors, func(left, right *peer) int {
+		return cmp.Compare(replica.getRank(left.nodeID), replica.getRank(right.nodeID))
+	})
 }
 
 // updatePeakLatencies may be called only by a leader.
@@ -238,9 +268,9 @@ func (replica *Replica) tickHandover() {
 	isSlow := state.slowTickCount >= state.applyBackoff(slowTicks) ||
 		state.sustainedSlowTickCount >= state.applyBackoff(sustainedSlowTicks)
 	state.preferredTickCount++
-	if preferredID := state.preferredLeader; preferredID == 0 || preferredID == replica.nodeID ||
-		!replica.isCaughtUp(preferredID, raft.ProgressTypePeer) || isMuchSlower(2*replica.getPeer(preferredID).latency, state.latency) {
-		state.preferredTickCount = 0
+	preferred := replica.findPreferredLeader()
+	if preferred == nil || preferred != state.preferred {
+		state.preferred, state.preferredTickCount = preferred, 0
 	}
 	switch {
 	case isSlow && !replica.isHandingOver():
@@ -250,6 +280,6 @@ func (replica *Replica) tickHandover() {
 		replica.startHandover(successor.nodeID)
 	case state.preferredTickCount >= state.applyBackoff(preferredTicks) && !replica.isHandingOver():
 		replica.counters.PreferredHandovers++
-		replica.startHandover(state.preferredLeader)
+		replica.startHandover(preferred.nodeID)
 	}
 }

@@ -73,16 +73,13 @@ func TestSlowLeaderHandsOverAfterFollowerPartition(t *testing.T) {
 	}
 }
 
-func TestGroupsSpreadOverEquallyFastSuccessors(t *testing.T) {
+func TestRankingSelectsAmongEquallyFastSuccessors(t *testing.T) {
 	group, runTicks := newScriptedLeader(t)
-	for latency, expectedCount := range map[time.Duration]int{2 * time.Millisecond: 2, slowLatency: 1} {
+	group.SetLeaderRankings([]uint64{1, 3, 2})
+	for latency, expectedID := range map[time.Duration]uint64{2 * time.Millisecond: 3, slowLatency: 2} {
 		runTicks(1, 0, time.Millisecond, latency)
-		successorIDs := map[uint64]bool{}
-		for group.group = 0; group.group < 4; group.group++ {
-			successorIDs[group.findSuccessor().nodeID] = true
-		}
-		if group.group = 0; len(successorIDs) != expectedCount || !successorIDs[2] {
-			t.Errorf("successors are %v with node 3 at %v, expected %d with node 2", successorIDs, latency, expectedCount)
+		if successorID := group.findSuccessor().nodeID; successorID != expectedID {
+			t.Errorf("successor is node %d with node 3 at %v, expected node %d", successorID, latency, expectedID)
 		}
 	}
 }

@@ -120,7 +120,7 @@ func (node *node) startReplica(group *group) {
 		Logger:      simulation.logger.With("node", node.id),
 	})
 	started.core.AddSeedPeers(group.placement)
-	started.core.SetPreferredLeader(group.preferredLeader)
+	started.core.SetLeaderRankings([]uint64{group.preferredLeader})
 	node.replicas[group.id] = started
 }
 

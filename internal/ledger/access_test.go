@@ -144,6 +144,6 @@ func TestAuditDigestsConfirmAPatientOnlyWithTheSalt(t *testing.T) {
 	charges, roundCharges := hashBytes(header, set), hashBytes(make([]byte, 12), hashBytes(set))
 	checkEqual(t, "the round's charges_sha256", round.Outcome.ChargesSha256, hashBytes(salts[0], roundCharges))
 	checkEqual(t, "charges_sha256", transaction.Outcome.ChargesSha256, hashBytes(salts[1], charges))
-	checkEqual(t, "request_digest", transaction.RequestDigest, hashBytes(salts[1], hashBytes(statestore.Marshal(reserve))))
-	checkEqual(t, "commit_digest", transaction.CommitDigest, hashBytes(salts[1], hashBytes(statestore.Marshal(commit))))
+	checkEqual(t, "request_digest", transaction.RequestDigest, hashBytes(salts[1], hashBytes(statestore.Marshal(reserve)))[:16])
+	checkEqual(t, "commit_digest", transaction.CommitDigest, hashBytes(salts[1], hashBytes(statestore.Marshal(commit)))[:16])
 }

@@ -32,7 +32,7 @@ type AuditRecord struct {
 	PreviousSha256 []byte   `protobuf:"bytes,2,opt,name=previous_sha256,json=previousSha256,proto3" json:"previous_sha256,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Salted hashes of the requests that opened and committed it, by which
-	// retries are recognized.
+	// retries are recognized. From cluster version 4, only their first 16 bytes.
 	RequestDigest []byte `protobuf:"bytes,4,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	CommitDigest  []byte `protobuf:"bytes,5,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -82,6 +82,7 @@ var rulesByKind = map[pomonav1.GroupKind]operationTable[Rule]{
 	pomonav1.GroupKind_GROUP_KIND_DECISION: newOperationTable(&statev1.DecisionCommand{}, map[Rule][]protoreflect.Name{
 		RuleNoWait: {
 			"advance_clock", "renew_lease", "stage_chunk", "abort", "confirm_settlement", "release_model", "fail_round", "set_salt_key",
+			"seal_history", "drop_history",
 		},
 		RuleApplyAndWait:   {"set_study_state", "require_manifest", "require_policies"},
 		RuleCountAdmission: {"open_transaction", "admit"},

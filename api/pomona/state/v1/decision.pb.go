@@ -152,6 +152,8 @@ type DecisionCommand struct {
 	//	*DecisionCommand_ReportPresumptions
 	//	*DecisionCommand_RestoreChunk
 	//	*DecisionCommand_RestoreGroup
+	//	*DecisionCommand_SealHistory
+	//	*DecisionCommand_DropHistory
 	Operation isDecisionCommand_Operation `protobuf_oneof:"operation"`
 	// Staged before the operation, as if each were a command of its own. The
 	// rejection of one is the command's result.
@@ -386,6 +388,24 @@ func (x *DecisionCommand) GetRestoreGroup() *RestoreGroup {
 	return nil
 }
 
+func (x *DecisionCommand) GetSealHistory() *SealHistory {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_SealHistory); ok {
+			return x.SealHistory
+		}
+	}
+	return nil
+}
+
+func (x *DecisionCommand) GetDropHistory() *DropHistory {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_DropHistory); ok {
+			return x.DropHistory
+		}
+	}
+	return nil
+}
+
 func (x *DecisionCommand) GetAttachedChunks() []*StageChunk {
 	if x != nil {
 		return x.AttachedChunks
@@ -481,6 +501,14 @@ type DecisionCommand_RestoreGroup struct {
 	RestoreGroup *RestoreGroup `protobuf:"bytes,71,opt,name=restore_group,json=restoreGroup,proto3,oneof"`
 }
 
+type DecisionCommand_SealHistory struct {
+	SealHistory *SealHistory `protobuf:"bytes,80,opt,name=seal_history,json=sealHistory,proto3,oneof"`
+}
+
+type DecisionCommand_DropHistory struct {
+	DropHistory *DropHistory `protobuf:"bytes,81,opt,name=drop_history,json=dropHistory,proto3,oneof"`
+}
+
 func (*DecisionCommand_AdvanceClock) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_StageChunk) isDecisionCommand_Operation() {}
@@ -523,6 +551,10 @@ func (*DecisionCommand_RestoreChunk) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_RestoreGroup) isDecisionCommand_Operation() {}
 
+func (*DecisionCommand_SealHistory) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_DropHistory) isDecisionCommand_Operation() {}
+
 type DecisionQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -543,11 +575,18 @@ type DecisionQuery struct {
 	//	*DecisionQuery_ListUnrestrictedRecords
 	//	*DecisionQuery_ListRequiredPolicies
 	//	*DecisionQuery_ReadChunk
+	//	*DecisionQuery_ReadHistory
+	//	*DecisionQuery_DeriveSalts
 	Operation isDecisionQuery_Operation `protobuf_oneof:"operation"`
 	// Bounds list_studies. A node of version 2 ignores it, and lists all.
-	StudyPage     *StudyPage `protobuf:"bytes,70,opt,name=study_page,json=studyPage,proto3" json:"study_page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StudyPage *StudyPage `protobuf:"bytes,70,opt,name=study_page,json=studyPage,proto3" json:"study_page,omitempty"`
+	// list_attempts omits the dropped records, and list_access_records scans the
+	// sealed records that the group still has.
+	IgnoresSealed bool `protobuf:"varint,82,opt,name=ignores_sealed,json=ignoresSealed,proto3" json:"ignores_sealed,omitempty"`
+	// get_outcome also finds a direct transaction whose key the group has dropped.
+	FindsDroppedKey bool `protobuf:"varint,83,opt,name=finds_dropped_key,json=findsDroppedKey,proto3" json:"finds_dropped_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DecisionQuery) Reset() {
@@ -731,11 +770,43 @@ func (x *DecisionQuery) GetReadChunk() *ReadChunk {
 	return nil
 }
 
+func (x *DecisionQuery) GetReadHistory() *ReadHistory {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_ReadHistory); ok {
+			return x.ReadHistory
+		}
+	}
+	return nil
+}
+
+func (x *DecisionQuery) GetDeriveSalts() *DeriveSalts {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_DeriveSalts); ok {
+			return x.DeriveSalts
+		}
+	}
+	return nil
+}
+
 func (x *DecisionQuery) GetStudyPage() *StudyPage {
 	if x != nil {
 		return x.StudyPage
 	}
 	return nil
+}
+
+func (x *DecisionQuery) GetIgnoresSealed() bool {
+	if x != nil {
+		return x.IgnoresSealed
+	}
+	return false
+}
+
+func (x *DecisionQuery) GetFindsDroppedKey() bool {
+	if x != nil {
+		return x.FindsDroppedKey
+	}
+	return false
 }
 
 type isDecisionQuery_Operation interface {
@@ -810,6 +881,14 @@ type DecisionQuery_ReadChunk struct {
 	ReadChunk *ReadChunk `protobuf:"bytes,60,opt,name=read_chunk,json=readChunk,proto3,oneof"`
 }
 
+type DecisionQuery_ReadHistory struct {
+	ReadHistory *ReadHistory `protobuf:"bytes,80,opt,name=read_history,json=readHistory,proto3,oneof"`
+}
+
+type DecisionQuery_DeriveSalts struct {
+	DeriveSalts *DeriveSalts `protobuf:"bytes,81,opt,name=derive_salts,json=deriveSalts,proto3,oneof"`
+}
+
 func (*DecisionQuery_GetOutcome) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ResolveHolds) isDecisionQuery_Operation() {}
@@ -841,6 +920,10 @@ func (*DecisionQuery_ListUnrestrictedRecords) isDecisionQuery_Operation() {}
 func (*DecisionQuery_ListRequiredPolicies) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ReadChunk) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_ReadHistory) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_DeriveSalts) isDecisionQuery_Operation() {}
 
 // StudyPage selects the studies that follow after_name, up to max_bytes.
 type StudyPage struct {
@@ -944,8 +1027,13 @@ type DecisionResult struct {
 	Chunk []byte `protobuf:"bytes,63,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// For list_studies: study_page has left later studies out.
 	HasMoreStudies bool `protobuf:"varint,70,opt,name=has_more_studies,json=hasMoreStudies,proto3" json:"has_more_studies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For ReadHistory.
+	HistoryPage *HistoryPage  `protobuf:"bytes,80,opt,name=history_page,json=historyPage,proto3" json:"history_page,omitempty"`
+	Sealed      *SealedLookup `protobuf:"bytes,81,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// For list_attempts with ignores_sealed, without latest_record.
+	DroppedStudy  *DroppedStudy `protobuf:"bytes,82,opt,name=dropped_study,json=droppedStudy,proto3" json:"dropped_study,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecisionResult) Reset() {
@@ -1151,6 +1239,27 @@ func (x *DecisionResult) GetHasMoreStudies() bool {
 		return x.HasMoreStudies
 	}
 	return false
+}
+
+func (x *DecisionResult) GetHistoryPage() *HistoryPage {
+	if x != nil {
+		return x.HistoryPage
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetSealed() *SealedLookup {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetDroppedStudy() *DroppedStudy {
+	if x != nil {
+		return x.DroppedStudy
+	}
+	return nil
 }
 
 // Subject is what a transaction is for.
@@ -5184,7 +5293,7 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xfd\v\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/history.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\x83\r\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -5211,10 +5320,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0fgrant_sequences\x18( \x01(\v2\x1f.pomona.state.v1.GrantSequencesH\x00R\x0egrantSequences\x12V\n" +
 	"\x13report_presumptions\x18) \x01(\v2#.pomona.state.v1.ReportPresumptionsH\x00R\x12reportPresumptions\x12D\n" +
 	"\rrestore_chunk\x18F \x01(\v2\x1d.pomona.state.v1.RestoreChunkH\x00R\frestoreChunk\x12D\n" +
-	"\rrestore_group\x18G \x01(\v2\x1d.pomona.state.v1.RestoreGroupH\x00R\frestoreGroup\x12D\n" +
+	"\rrestore_group\x18G \x01(\v2\x1d.pomona.state.v1.RestoreGroupH\x00R\frestoreGroup\x12A\n" +
+	"\fseal_history\x18P \x01(\v2\x1c.pomona.state.v1.SealHistoryH\x00R\vsealHistory\x12A\n" +
+	"\fdrop_history\x18Q \x01(\v2\x1c.pomona.state.v1.DropHistoryH\x00R\vdropHistory\x12D\n" +
 	"\x0fattached_chunks\x18< \x03(\v2\x1b.pomona.state.v1.StageChunkR\x0eattachedChunksB\v\n" +
-	"\toperation\"\x84\n" +
-	"\n" +
+	"\toperation\"\xdd\v\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
 	"getOutcome\x12D\n" +
@@ -5235,15 +5345,18 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x19list_unrestricted_records\x18\x1f \x01(\v2(.pomona.state.v1.ListUnrestrictedRecordsH\x00R\x17listUnrestrictedRecords\x12V\n" +
 	"\x16list_required_policies\x18$ \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\x14listRequiredPolicies\x12;\n" +
 	"\n" +
-	"read_chunk\x18< \x01(\v2\x1a.pomona.state.v1.ReadChunkH\x00R\treadChunk\x129\n" +
+	"read_chunk\x18< \x01(\v2\x1a.pomona.state.v1.ReadChunkH\x00R\treadChunk\x12A\n" +
+	"\fread_history\x18P \x01(\v2\x1c.pomona.state.v1.ReadHistoryH\x00R\vreadHistory\x12A\n" +
+	"\fderive_salts\x18Q \x01(\v2\x1c.pomona.state.v1.DeriveSaltsH\x00R\vderiveSalts\x129\n" +
 	"\n" +
-	"study_page\x18F \x01(\v2\x1a.pomona.state.v1.StudyPageR\tstudyPageB\v\n" +
+	"study_page\x18F \x01(\v2\x1a.pomona.state.v1.StudyPageR\tstudyPage\x12%\n" +
+	"\x0eignores_sealed\x18R \x01(\bR\rignoresSealed\x12*\n" +
+	"\x11finds_dropped_key\x18S \x01(\bR\x0ffindsDroppedKeyB\v\n" +
 	"\toperation\"G\n" +
 	"\tStudyPage\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xff\n" +
-	"\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xbb\f\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -5274,7 +5387,10 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"masked_sum\x18> \x01(\v2\x15.pomona.state.v1.BlobR\tmaskedSum\x12\x14\n" +
 	"\x05chunk\x18? \x01(\fR\x05chunk\x12(\n" +
-	"\x10has_more_studies\x18F \x01(\bR\x0ehasMoreStudies\"\x81\x01\n" +
+	"\x10has_more_studies\x18F \x01(\bR\x0ehasMoreStudies\x12?\n" +
+	"\fhistory_page\x18P \x01(\v2\x1c.pomona.state.v1.HistoryPageR\vhistoryPage\x125\n" +
+	"\x06sealed\x18Q \x01(\v2\x1d.pomona.state.v1.SealedLookupR\x06sealed\x12B\n" +
+	"\rdropped_study\x18R \x01(\v2\x1d.pomona.state.v1.DroppedStudyR\fdroppedStudy\"\x81\x01\n" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
@@ -5697,38 +5813,45 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*SaltRecord)(nil),                   // 55: pomona.state.v1.SaltRecord
 	(*TransactionAccessRecord)(nil),      // 56: pomona.state.v1.TransactionAccessRecord
 	(*ReadChunk)(nil),                    // 57: pomona.state.v1.ReadChunk
-	(*v1.GetStudyRequest)(nil),           // 58: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 59: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 60: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 61: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 62: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 63: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 64: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 65: pomona.state.v1.ListAccessRecords
-	(*v1.ListPoliciesRequest)(nil),       // 66: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),                     // 67: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 68: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 69: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 70: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 71: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 72: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 73: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 74: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 75: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 76: pomona.v1.ListAccessRecordsResponse
-	(*v1.AttemptID)(nil),                 // 77: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 78: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 79: pomona.v1.SurvivorCertificate
-	(*v1.Policy)(nil),                    // 80: pomona.v1.Policy
-	(v1.LeaseMode)(0),                    // 81: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 82: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 83: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 84: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 85: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 86: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 87: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 88: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 89: pomona.v1.ModelVersion
+	(*SealHistory)(nil),                  // 58: pomona.state.v1.SealHistory
+	(*DropHistory)(nil),                  // 59: pomona.state.v1.DropHistory
+	(*v1.GetStudyRequest)(nil),           // 60: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 61: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 62: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 63: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 64: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 65: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 66: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 67: pomona.state.v1.ListAccessRecords
+	(*v1.ListPoliciesRequest)(nil),       // 68: pomona.v1.ListPoliciesRequest
+	(*ReadHistory)(nil),                  // 69: pomona.state.v1.ReadHistory
+	(*DeriveSalts)(nil),                  // 70: pomona.state.v1.DeriveSalts
+	(*v1.Error)(nil),                     // 71: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 72: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 73: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 74: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 75: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 76: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 77: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 78: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 79: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 80: pomona.v1.ListAccessRecordsResponse
+	(*HistoryPage)(nil),                  // 81: pomona.state.v1.HistoryPage
+	(*SealedLookup)(nil),                 // 82: pomona.state.v1.SealedLookup
+	(*DroppedStudy)(nil),                 // 83: pomona.state.v1.DroppedStudy
+	(*v1.AttemptID)(nil),                 // 84: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 85: pomona.v1.TransactionID
+	(*v1.SurvivorCertificate)(nil),       // 86: pomona.v1.SurvivorCertificate
+	(*v1.Policy)(nil),                    // 87: pomona.v1.Policy
+	(v1.LeaseMode)(0),                    // 88: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 89: pomona.v1.StudyState
+	(*v1.Evaluation)(nil),                // 90: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 91: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 92: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 93: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 94: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 95: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 96: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	9,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -5752,115 +5875,122 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	20,  // 18: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
 	12,  // 19: pomona.state.v1.DecisionCommand.restore_chunk:type_name -> pomona.state.v1.RestoreChunk
 	13,  // 20: pomona.state.v1.DecisionCommand.restore_group:type_name -> pomona.state.v1.RestoreGroup
-	11,  // 21: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
-	6,   // 22: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	39,  // 23: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	41,  // 24: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	58,  // 25: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	59,  // 26: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	60,  // 27: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	61,  // 28: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	62,  // 29: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	43,  // 30: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	46,  // 31: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	63,  // 32: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	64,  // 33: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	65,  // 34: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	45,  // 35: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	66,  // 36: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
-	57,  // 37: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	4,   // 38: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
-	67,  // 39: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	68,  // 40: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	7,   // 41: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	69,  // 42: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	70,  // 43: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	40,  // 44: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	42,  // 45: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	71,  // 46: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	72,  // 47: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	73,  // 48: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	74,  // 49: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	47,  // 50: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	75,  // 51: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	76,  // 52: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	27,  // 53: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
-	17,  // 54: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	10,  // 55: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	10,  // 56: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	10,  // 57: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	77,  // 58: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	78,  // 59: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	8,   // 60: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	8,   // 61: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	10,  // 62: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	0,   // 63: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
-	11,  // 64: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
-	14,  // 65: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
-	54,  // 66: pomona.state.v1.StudyRestore.recovered_model:type_name -> pomona.state.v1.ModelRecord
-	78,  // 67: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	18,  // 68: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	19,  // 69: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	8,   // 70: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	78,  // 71: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	19,  // 72: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	21,  // 73: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	6,   // 74: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 75: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	19,  // 76: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	6,   // 77: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	10,  // 78: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	25,  // 79: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	8,   // 80: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	19,  // 81: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	79,  // 82: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	10,  // 83: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	10,  // 84: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	28,  // 85: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	10,  // 86: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	80,  // 87: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
-	10,  // 88: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	6,   // 89: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	31,  // 90: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	33,  // 91: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	81,  // 92: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	82,  // 93: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	77,  // 94: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 95: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	77,  // 96: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 97: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	10,  // 98: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	83,  // 99: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	84,  // 100: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	10,  // 101: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
-	85,  // 102: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	1,   // 103: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	31,  // 104: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	86,  // 105: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	87,  // 106: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	63,  // 107: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	31,  // 108: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	55,  // 109: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	68,  // 110: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	7,   // 111: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	88,  // 112: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	10,  // 113: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	37,  // 114: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	82,  // 115: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	25,  // 116: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	54,  // 117: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 118: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	85,  // 119: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	89,  // 120: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	10,  // 121: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	10,  // 122: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	10,  // 123: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
-	10,  // 124: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	125, // [125:125] is the sub-list for method output_type
-	125, // [125:125] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	58,  // 21: pomona.state.v1.DecisionCommand.seal_history:type_name -> pomona.state.v1.SealHistory
+	59,  // 22: pomona.state.v1.DecisionCommand.drop_history:type_name -> pomona.state.v1.DropHistory
+	11,  // 23: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	6,   // 24: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	39,  // 25: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	41,  // 26: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	60,  // 27: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	61,  // 28: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	62,  // 29: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	63,  // 30: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	64,  // 31: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	43,  // 32: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	46,  // 33: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	65,  // 34: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	66,  // 35: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	67,  // 36: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	45,  // 37: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	68,  // 38: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
+	57,  // 39: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	69,  // 40: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
+	70,  // 41: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
+	4,   // 42: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
+	71,  // 43: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	72,  // 44: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	7,   // 45: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	73,  // 46: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	74,  // 47: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	40,  // 48: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	42,  // 49: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	75,  // 50: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	76,  // 51: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	77,  // 52: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	78,  // 53: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	47,  // 54: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	79,  // 55: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	80,  // 56: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	27,  // 57: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
+	17,  // 58: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	10,  // 59: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	10,  // 60: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	10,  // 61: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	81,  // 62: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
+	82,  // 63: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
+	83,  // 64: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
+	84,  // 65: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	85,  // 66: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	8,   // 67: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	8,   // 68: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	10,  // 69: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	0,   // 70: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
+	11,  // 71: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
+	14,  // 72: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
+	54,  // 73: pomona.state.v1.StudyRestore.recovered_model:type_name -> pomona.state.v1.ModelRecord
+	85,  // 74: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	18,  // 75: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	19,  // 76: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	8,   // 77: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	85,  // 78: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	19,  // 79: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	21,  // 80: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	6,   // 81: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 82: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	19,  // 83: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	6,   // 84: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	10,  // 85: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	25,  // 86: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	8,   // 87: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	19,  // 88: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	86,  // 89: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10,  // 90: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	10,  // 91: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	28,  // 92: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	10,  // 93: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	87,  // 94: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	10,  // 95: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	6,   // 96: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	31,  // 97: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	33,  // 98: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	88,  // 99: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	89,  // 100: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	84,  // 101: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 102: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	84,  // 103: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 104: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	10,  // 105: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	90,  // 106: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	91,  // 107: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	10,  // 108: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
+	92,  // 109: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	1,   // 110: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	31,  // 111: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	93,  // 112: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	94,  // 113: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	65,  // 114: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	31,  // 115: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	55,  // 116: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	72,  // 117: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 118: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	95,  // 119: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 120: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	37,  // 121: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	89,  // 122: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	25,  // 123: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	54,  // 124: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 125: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	92,  // 126: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	96,  // 127: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 128: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 129: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 130: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
+	10,  // 131: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	132, // [132:132] is the sub-list for method output_type
+	132, // [132:132] is the sub-list for method input_type
+	132, // [132:132] is the sub-list for extension type_name
+	132, // [132:132] is the sub-list for extension extendee
+	0,   // [0:132] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -5868,6 +5998,7 @@ func file_pomona_state_v1_decision_proto_init() {
 	if File_pomona_state_v1_decision_proto != nil {
 		return
 	}
+	file_pomona_state_v1_history_proto_init()
 	file_pomona_state_v1_shard_proto_init()
 	file_pomona_state_v1_decision_proto_msgTypes[0].OneofWrappers = []any{
 		(*DecisionCommand_AdvanceClock)(nil),
@@ -5891,6 +6022,8 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_ReportPresumptions)(nil),
 		(*DecisionCommand_RestoreChunk)(nil),
 		(*DecisionCommand_RestoreGroup)(nil),
+		(*DecisionCommand_SealHistory)(nil),
+		(*DecisionCommand_DropHistory)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[1].OneofWrappers = []any{
 		(*DecisionQuery_GetOutcome)(nil),
@@ -5909,6 +6042,8 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionQuery_ListUnrestrictedRecords)(nil),
 		(*DecisionQuery_ListRequiredPolicies)(nil),
 		(*DecisionQuery_ReadChunk)(nil),
+		(*DecisionQuery_ReadHistory)(nil),
+		(*DecisionQuery_DeriveSalts)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[4].OneofWrappers = []any{
 		(*Subject_Attempt)(nil),

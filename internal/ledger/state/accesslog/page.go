@@ -10,11 +10,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-// These bound what one query reads, not what it returns, because it holds the
-// state machine's read lock also for the records that its filter discards.
 const (
-	MaxScannedCount = 1000
-	maxScannedBytes = 1 << 20
+	// MaxSelectedCount bounds the records that one query returns.
+	MaxSelectedCount = 1000
+	// maxScannedBytes bounds what one query reads, because it holds the state machine's read lock also for the records
+	// that its filter discards. Each record counts as its patient set and recordOverheadBytes.
+	maxScannedBytes     = 1 << 20
+	recordOverheadBytes = 128
 )
 
 // Page accumulates the response to one query.
@@ -22,21 +24,34 @@ type Page struct {
 	Query    *statev1.ListAccessRecords
 	Response pomonav1.ListAccessRecordsResponse
 
-	scannedCount, scannedBytes int
+	selectedCount, scannedBytes int
 }
 
 // IsFull reports whether the next record belongs to the next page.
 func (page *Page) IsFull() bool {
-	return page.scannedCount >= MaxScannedCount || page.scannedBytes >= maxScannedBytes
+	return page.selectedCount >= MaxSelectedCount || page.scannedBytes >= maxScannedBytes
+}
+
+// HasFilter reports whether the query selects records by patient.
+func (page *Page) HasFilter() bool {
+	return len(page.Query.AnyPatientIndexes) > 0 || page.Query.PatientIndex != nil
 }
 
 // SelectRecord counts a record as scanned, and reports whether the query selects
 // it. patientSet must be a valid encoding.
 func (page *Page) SelectRecord(patientSet []byte) bool {
-	page.scannedCount++
-	page.scannedBytes += len(patientSet)
-	if indexes := page.Query.AnyPatientIndexes; len(indexes) > 0 {
+	page.scannedBytes += recordOverheadBytes + len(patientSet)
+	isSelected := IsSelected(page.Query, patientSet)
+	if isSelected {
+		page.selectedCount++
+	}
+	return isSelected
+}
+
+// IsSelected reports whether query selects a record with patientSet, which must be a valid encoding.
+func IsSelected(query *statev1.ListAccessRecords, patientSet []byte) bool {
+	if indexes := query.AnyPatientIndexes; len(indexes) > 0 {
 		return slices.ContainsFunc(indexes, patient.OpenPackedSet(patientSet).Contains)
 	}
-	return page.Query.PatientIndex == nil || patient.OpenPackedSet(patientSet).Contains(*page.Query.PatientIndex)
+	return query.PatientIndex == nil || patient.OpenPackedSet(patientSet).Contains(*query.PatientIndex)
 }

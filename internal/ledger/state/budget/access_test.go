@@ -29,7 +29,7 @@ func TestRepeatedCommandsLeaveOneSmallAccessRecordEach(t *testing.T) {
 	enroll := makeRecordedEnrollment(patientCount, &statev1.Caller{Actor: "dave"})
 	for range 2 {
 		shard.enrollPatients(enroll)
-		for index := range int64(accesslog.MaxScannedCount) {
+		for index := range int64(accesslog.MaxSelectedCount) {
 			shard.recordStatementRead(&statev1.RecordStatementRead{
 				TokenDigest: enroll.TokenDigests[:patient.DigestSize],
 				Caller:      &statev1.Caller{Actor: "erin", TimeUnixNs: (index + 1) * nanosecondsPerMillisecond},
@@ -38,10 +38,10 @@ func TestRepeatedCommandsLeaveOneSmallAccessRecordEach(t *testing.T) {
 	}
 	first := shard.listAccessRecords(&statev1.ListAccessRecords{}).AccessRecords
 	last := shard.listAccessRecords(&statev1.ListAccessRecords{Cursor: first.NextCursor}).AccessRecords
-	if len(first.Records) != accesslog.MaxScannedCount || len(last.Records) != 1 || last.NextCursor != nil {
+	if len(first.Records) != accesslog.MaxSelectedCount || len(last.Records) != 1 || last.NextCursor != nil {
 		t.Fatalf("pages have %d and %d records, expected a full page and 1", len(first.Records), len(last.Records))
 	}
-	expectedEnd := statestore.AppendIntegerKey(nil, accesslog.MaxScannedCount*nanosecondsPerMillisecond+1)
+	expectedEnd := statestore.AppendIntegerKey(nil, accesslog.MaxSelectedCount*nanosecondsPerMillisecond+1)
 	if !bytes.Equal(first.EndCursor, expectedEnd) {
 		t.Errorf("end_cursor is %x, expected %x", first.EndCursor, expectedEnd)
 	}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -12,7 +14,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/accesslog"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // The group's access log has one record for each direct transaction, in order of
@@ -21,10 +22,6 @@ import (
 // record lacks. A transaction of cluster version 1 has no actor and no record.
 
 const sequenceSize = 8
-
-func makeAccessKey(sequence uint64) []byte {
-	return statestore.AppendIntegerKey([]byte{accessPrefix}, sequence)
-}
 
 // endingCommand is a Commit or an Abort.
 type endingCommand interface {
@@ -61,7 +58,7 @@ func (group *Group) recordAccess(
 			record.EndActor = ending.GetActor()
 		}
 	}
-	group.store.Set(makeAccessKey(transaction.Reservation.Sequence), statestore.Marshal(record))
+	group.storeAccessRecord(transaction.Reservation.Sequence, record)
 }
 
 // encodeUnion joins validated sets, which are in order of shard.
@@ -73,71 +70,133 @@ func encodeUnion(parts []*statev1.ShardPatients) []byte {
 	return patient.EncodeUnion(sets...)
 }
 
-// listAccessRecords uses a big-endian sequence number as the cursor.
-func (group *Group) listAccessRecords(query *statev1.ListAccessRecords) *statev1.DecisionResult {
-	var sequence uint64
-	if len(query.Cursor) == sequenceSize {
-		sequence = binary.BigEndian.Uint64(query.Cursor)
-	} else if len(query.Cursor) != 0 {
+// EncodeAccessCursor returns the cursor of the access records from sequence on.
+func EncodeAccessCursor(sequence uint64) []byte { return binary.BigEndian.AppendUint64(nil, sequence) }
+
+// DecodeAccessCursor returns 0 for the empty cursor.
+func DecodeAccessCursor(cursor []byte) (sequence uint64) {
+	if len(cursor) != sequenceSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(cursor)
+}
+
+// listAccessRecords leaves to the caller a page that starts at a dropped record. It also leaves a search among sealed
+// records, which the archive has an index for. Such a result has the cursors as if the page were empty.
+func (group *Group) listAccessRecords(query *statev1.ListAccessRecords, ignoresSealed bool) *statev1.DecisionResult {
+	if len(query.Cursor) != 0 && len(query.Cursor) != sequenceSize {
 		return reject(apierror.InvalidArgument, "cursor has %d bytes, expected 0 or %d", len(query.Cursor), sequenceSize)
 	}
-	undecidedBySequence := map[uint64]*statev1.TransactionRecord{}
-	if sequence+accesslog.MaxScannedCount > group.floorSequence {
-		for transaction := range group.transactions.IterateUnordered() {
-			undecidedBySequence[transaction.Reservation.Sequence] = transaction
+	first, page := DecodeAccessCursor(query.Cursor), &accesslog.Page{Query: query}
+	result, next := &statev1.DecisionResult{AccessRecords: &page.Response}, first
+	if first < group.sealed.DroppedSequence || page.HasFilter() && !ignoresSealed && first < GetSealedEnd(group.sealed).EndSequence {
+		group.requireSealed(result)
+	} else {
+		next = group.fillAccessPage(page, first, result)
+	}
+	if next < group.nextSequence {
+		if page.Response.NextCursor = EncodeAccessCursor(next); len(query.Cursor) == 0 {
+			page.Response.EndCursor = EncodeAccessCursor(group.nextSequence)
 		}
 	}
-	page := accesslog.Page{Query: query}
-	for ; sequence < group.nextSequence && !page.IsFull(); sequence++ {
-		undecided := undecidedBySequence[sequence]
-		stored := group.readAccessRecord(sequence, undecided)
-		if !page.SelectRecord(stored.AdmittedPatientSet) || stored.Actor == "" && stored.EndActor == "" {
-			continue
-		}
-		outcome := undecided.GetOutcome()
-		if outcome == nil {
-			outcome = group.readHistory(makeHistoryKey(stored.HistoryPosition)).Outcome
-		} else {
-			outcome = proto.CloneOf(outcome)
-			group.redactKey(outcome)
-		}
-		page.Response.Records = append(page.Response.Records, describeAccess(stored, outcome))
-	}
-	if sequence < group.nextSequence {
-		page.Response.NextCursor = binary.BigEndian.AppendUint64(nil, sequence)
-		if len(query.Cursor) == 0 {
-			page.Response.EndCursor = binary.BigEndian.AppendUint64(nil, group.nextSequence)
-		}
-	}
-	return &statev1.DecisionResult{AccessRecords: &page.Response}
+	return result
 }
 
-// readAccessRecord returns a record without actors if the transaction has none.
-// undecided is nil if the transaction is decided.
-func (group *Group) readAccessRecord(
-	sequence uint64, undecided *statev1.TransactionRecord,
-) *statev1.TransactionAccessRecord {
-	record := new(statev1.TransactionAccessRecord)
-	if undecided == nil {
-		encoded, _ := group.store.Get(makeAccessKey(sequence))
-		if err := proto.Unmarshal(encoded, record); err != nil {
+// fillAccessPage merges the stored records from first on with the undecided transactions. It returns where the next page starts.
+func (group *Group) fillAccessPage(page *accesslog.Page, first uint64, result *statev1.DecisionResult) (next uint64) {
+	var undecided []*statev1.TransactionRecord
+	// isFullAt adds the undecided transactions below sequence, and sets next if the page has no room for what follows.
+	isFullAt := func(sequence uint64) bool {
+		if sequence > group.floorSequence && undecided == nil {
+			undecided = group.listUndecidedFrom(first)
+		}
+		for ; len(undecided) > 0 && undecided[0].Reservation.Sequence < sequence; undecided = undecided[1:] {
+			if next = undecided[0].Reservation.Sequence; page.IsFull() {
+				return true
+			}
+			group.addUndecidedAccess(page, undecided[0])
+		}
+		next = sequence
+		return page.IsFull()
+	}
+	isFull := false
+	group.scanAccessRecords(first, group.nextSequence, func(sequence uint64, encoded []byte) bool {
+		if isFull = isFullAt(sequence); isFull || !page.SelectRecord(FindAdmittedSet(encoded)) {
+			return !isFull
+		}
+		stored := new(statev1.TransactionAccessRecord)
+		if err := proto.Unmarshal(encoded, stored); err != nil {
 			panic(fmt.Sprintf("decision group %d: access record %d is corrupt: %v", group.id, sequence, err))
 		}
-	} else if undecided.Actor != "" {
-		visible := undecided.Reservation.Presumed
-		if len(visible) == 0 {
-			visible = undecided.Reservation.Admitted
+		if stored.Actor == "" && stored.EndActor == "" {
+			return true
 		}
-		record.Actor, record.AdmittedPatientSet = undecided.Actor, encodeUnion(visible)
+		var outcome *pomonav1.Outcome
+		if stored.HistoryPosition >= group.sealed.DroppedPosition {
+			outcome = group.decodeRecord(group.readRecord(stored.HistoryPosition)).Outcome
+		} else {
+			group.requireSealed(result)
+			result.Sealed.OutcomePositions = append(result.Sealed.OutcomePositions, stored.HistoryPosition)
+		}
+		page.Response.Records = append(page.Response.Records, DescribeAccess(stored, outcome))
+		return true
+	})
+	if !isFull {
+		isFullAt(group.nextSequence)
 	}
-	return record
+	return next
 }
 
-func describeAccess(stored *statev1.TransactionAccessRecord, outcome *pomonav1.Outcome) *pomonav1.AccessRecord {
+// listUndecidedFrom returns the undecided transactions that have an actor, in order of sequence number. It is never nil.
+func (group *Group) listUndecidedFrom(firstSequence uint64) []*statev1.TransactionRecord {
+	undecided := []*statev1.TransactionRecord{}
+	for transaction := range group.transactions.IterateUnordered() {
+		if transaction.Actor != "" && transaction.Reservation.Sequence >= firstSequence {
+			undecided = append(undecided, transaction)
+		}
+	}
+	slices.SortFunc(undecided, func(left, right *statev1.TransactionRecord) int {
+		return cmp.Compare(left.Reservation.Sequence, right.Reservation.Sequence)
+	})
+	return undecided
+}
+
+func (group *Group) addUndecidedAccess(page *accesslog.Page, undecided *statev1.TransactionRecord) {
+	visible := undecided.Reservation.Presumed
+	if len(visible) == 0 {
+		visible = undecided.Reservation.Admitted
+	}
+	record := &statev1.TransactionAccessRecord{Actor: undecided.Actor, AdmittedPatientSet: encodeUnion(visible)}
+	if page.SelectRecord(record.AdmittedPatientSet) {
+		outcome := proto.CloneOf(undecided.Outcome)
+		group.redactKey(outcome)
+		page.Response.Records = append(page.Response.Records, DescribeAccess(record, outcome))
+	}
+}
+
+// AdmittedSetField is the number of TransactionAccessRecord.admitted_patient_set.
+const AdmittedSetField = 3
+
+// FindAdmittedSet returns the admitted set of a serialized TransactionAccessRecord, without decoding the other fields.
+func FindAdmittedSet(encoded []byte) []byte {
+	for {
+		number, _, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return nil
+		} else if number == AdmittedSetField {
+			set, _ := protowire.ConsumeBytes(encoded[protowire.SizeTag(number):])
+			return set
+		}
+		encoded = encoded[length:]
+	}
+}
+
+// DescribeAccess joins a stored access record with its transaction's outcome, which may be nil.
+func DescribeAccess(stored *statev1.TransactionAccessRecord, outcome *pomonav1.Outcome) *pomonav1.AccessRecord {
 	record := &pomonav1.AccessRecord{
 		Kind:                pomonav1.AccessKind_ACCESS_KIND_DIRECT_TRANSACTION,
 		Actor:               stored.Actor,
-		TimeUnixMs:          outcome.OpenTimeUnixMs,
+		TimeUnixMs:          outcome.GetOpenTimeUnixMs(),
 		PatientSet:          stored.AdmittedPatientSet,
 		Transaction:         outcome,
 		UnchargedPatientSet: stored.UnchargedPatientSet,

@@ -46,7 +46,7 @@ func TestAccessLogListsUndecidedAndExpiredTransactions(t *testing.T) {
 func TestAccessLogPagesListEachTransactionOnce(t *testing.T) {
 	group := newTestGroup(t)
 	var expected []string
-	for index := range accesslog.MaxScannedCount + 2 {
+	for index := range accesslog.MaxSelectedCount + 2 {
 		open, named := makeOpenTransaction(fmt.Sprint(index))
 		open.Actor = "dave"
 		group.openTransaction(open)

@@ -15,7 +15,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
 
@@ -98,7 +97,7 @@ func (restorer *Restorer) recordAccess(undecided *statev1.TransactionRecord, out
 	if restorer.FindAccessRecord != nil {
 		if record := restorer.FindAccessRecord(outcome); record != nil {
 			record.HistoryPosition, record.Sampled = group.historyLength-1, record.Sampled || undecided.Sampled
-			group.store.Set(makeAccessKey(undecided.Reservation.Sequence), statestore.Marshal(record))
+			group.storeAccessRecord(undecided.Reservation.Sequence, record)
 			return
 		}
 	}

@@ -27,7 +27,7 @@ func (group *testGroup) restoreFrom(t *testing.T, recorded *testGroup, receipts 
 		restorer.ReserveTransactionKey(open.Id, open.RequestDigest, open.WallTimeUnixMs)
 	}
 	for position := range recorded.historyLength {
-		testutil.Must(restorer.AppendRecord(recorded.readHistory(makeHistoryKey(position))))
+		testutil.Must(restorer.AppendRecord(recorded.decodeRecord(recorded.readRecord(position))))
 	}
 	boundRounds := func(*pomonav1.Study) (uint64, []uint64, error) { return 3, []uint64{30, 60}, nil }
 	testutil.RequireNoError(t, restorer.Finish("id", make([]byte, SaltKeySize), boundRounds))

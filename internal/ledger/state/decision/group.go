@@ -50,6 +50,8 @@ type Group struct {
 	nowMs uint64
 	// isAtThirdVersion belongs to hasThirdVersion.
 	isAtThirdVersion bool
+	// hasShortDigests belongs to getRequestDigestSize.
+	hasShortDigests bool
 
 	// transactions holds the undecided transactions by subject key, and
 	// undecided holds their sequence numbers and the unopened ones of grants.
@@ -68,6 +70,8 @@ type Group struct {
 	historyHeadSHA256 []byte
 	// salt is nil until the first SetSaltKey. See salt.go.
 	salt *statev1.SaltRecord
+	// sealed is never nil. See sealed.go.
+	sealed *statev1.SealedHistory
 	// requiredPolicies is never nil. See policy.go.
 	requiredPolicies *statev1.RequirePolicies
 
@@ -167,6 +171,10 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 		return group.restoreChunk(operation.RestoreChunk.GetChunk())
 	case *statev1.DecisionCommand_RestoreGroup:
 		return group.restoreGroup(operation.RestoreGroup)
+	case *statev1.DecisionCommand_SealHistory:
+		return group.sealHistory(operation.SealHistory.GetRoot())
+	case *statev1.DecisionCommand_DropHistory:
+		return group.dropHistory(operation.DropHistory)
 	default:
 		return reject(apierror.InvalidArgument, "decision command has no known operation")
 	}
@@ -184,7 +192,7 @@ func (group *Group) Query(encodedQuery []byte) []byte {
 func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionResult {
 	switch operation := query.Operation.(type) {
 	case *statev1.DecisionQuery_GetOutcome:
-		return group.getOutcome(operation.GetOutcome)
+		return group.getOutcome(operation.GetOutcome, query.FindsDroppedKey)
 	case *statev1.DecisionQuery_ResolveHolds:
 		return group.resolveHolds(operation.ResolveHolds)
 	case *statev1.DecisionQuery_GetSettlements:
@@ -194,7 +202,7 @@ func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionR
 	case *statev1.DecisionQuery_ListStudies:
 		return group.listStudies(query.StudyPage)
 	case *statev1.DecisionQuery_ListAttempts:
-		return group.listAttempts(operation.ListAttempts)
+		return group.listAttempts(operation.ListAttempts, query.IgnoresSealed)
 	case *statev1.DecisionQuery_GetModel:
 		return group.getModel(operation.GetModel)
 	case *statev1.DecisionQuery_ReadChunk:
@@ -208,7 +216,11 @@ func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionR
 	case *statev1.DecisionQuery_ListUnrestrictedRecords:
 		return group.listUnrestrictedRecords(operation.ListUnrestrictedRecords.Request)
 	case *statev1.DecisionQuery_ListAccessRecords:
-		return group.listAccessRecords(operation.ListAccessRecords)
+		return group.listAccessRecords(operation.ListAccessRecords, query.IgnoresSealed)
+	case *statev1.DecisionQuery_ReadHistory:
+		return group.readHistoryPage(operation.ReadHistory)
+	case *statev1.DecisionQuery_DeriveSalts:
+		return group.deriveSalts(operation.DeriveSalts)
 	case *statev1.DecisionQuery_GetReleaseRecord:
 		return group.getReleaseRecord(operation.GetReleaseRecord)
 	case *statev1.DecisionQuery_ListRequiredPolicies:

@@ -10,50 +10,32 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // These bound one answer to ListAttempts and to ListAuditRecords.
 const (
 	maxListedAttemptCount = 1000
-	maxListedRecordCount  = 2000
+	MaxListedRecordCount  = 2000
 )
 
-// appendHistory chains record to the history, and makes it its subject's
-// latest. Nothing is ever removed, so a retry is unambiguous at any later time.
-func (group *Group) appendHistory(record *pomonav1.AuditRecord) {
-	record.Position, record.PreviousSha256 = group.historyLength, group.historyHeadSHA256
-	encoded := statestore.Marshal(record)
-	historyKey := makeHistoryKey(record.Position)
-	group.store.Set(historyKey, encoded)
-	group.store.Set(makeSubjectIndexKey(record.Outcome), historyKey)
-	hash := sha256.Sum256(encoded)
-	group.historyLength, group.historyHeadSHA256 = record.Position+1, hash[:]
-}
-
 // findHistory returns the latest record of named, or nil. The record has named's own key, even if the log redacts it.
+// Of the dropped records, it finds only each study's latest.
 func (group *Group) findHistory(named subject) *pomonav1.AuditRecord {
-	historyKey, found := group.store.Get(makeSubjectIndexKey(named))
-	if !found {
-		return group.findRedactedHistory(named)
+	if encoded, found := group.findRecord(named); found {
+		return group.decodeRecord(encoded)
 	}
-	return group.readHistory(historyKey)
+	if attempt := named.GetAttempt(); attempt != nil {
+		return group.findDroppedAttempt(attempt)
+	}
+	return group.findRedactedHistory(named)
 }
 
-func (group *Group) readHistory(historyKey []byte) *pomonav1.AuditRecord {
+func (group *Group) decodeRecord(encoded []byte) *pomonav1.AuditRecord {
 	record := new(pomonav1.AuditRecord)
-	if err := proto.Unmarshal(group.mustGet(historyKey), record); err != nil {
-		panic(fmt.Sprintf("decision group %d: the history record at key %q is corrupt: %v", group.id, historyKey, err))
+	if err := proto.Unmarshal(encoded, record); err != nil {
+		panic(fmt.Sprintf("decision group %d: a history record is corrupt: %v", group.id, err))
 	}
 	return record
-}
-
-func makeHistoryKey(position uint64) []byte {
-	return statestore.AppendIntegerKey([]byte{historyPrefix}, position)
-}
-
-func makeSubjectIndexKey(named subject) []byte {
-	return bytes.Clone(appendSubjectKey(append(make([]byte, 0, usualKeyCapacity), subjectIndexPrefix), named))
 }
 
 // findTransaction returns the transaction of named. A decided one has only its
@@ -70,9 +52,13 @@ func describeTransaction(transaction *statev1.TransactionRecord) *statev1.Decisi
 	return &statev1.DecisionResult{Outcome: transaction.Outcome, Reservation: transaction.Reservation}
 }
 
-func (group *Group) getOutcome(named *statev1.Subject) *statev1.DecisionResult {
+func (group *Group) getOutcome(named *statev1.Subject, findsDroppedKey bool) *statev1.DecisionResult {
 	transaction, found := group.findTransaction(named)
-	if !found {
+	if !found && findsDroppedKey && group.sealed.DroppedPosition > 0 {
+		result := group.requireSealed(&statev1.DecisionResult{})
+		result.Sealed.RedactedId = group.makeRedactedID(named)
+		return result
+	} else if !found {
 		return group.rejectEnded(named)
 	}
 	return describeTransaction(transaction)
@@ -81,7 +67,9 @@ func (group *Group) getOutcome(named *statev1.Subject) *statev1.DecisionResult {
 // rejectEnded explains why named is not undecided, and gives its outcome if it has one.
 func (group *Group) rejectEnded(named subject) *statev1.DecisionResult {
 	record := group.findHistory(named)
-	if record == nil {
+	if record == nil && group.mayBeDropped(named.GetAttempt().GetStudy(), named.GetAttempt().GetRound()) {
+		return reject(apierror.Stale, "%s has ended, and only the archive has its outcome", describeSubject(named))
+	} else if record == nil {
 		return reject(apierror.NotFound, "%s does not exist", describeSubject(named))
 	}
 	result := reject(apierror.Stale, "%s", DescribeEnd(record.Outcome))
@@ -89,39 +77,42 @@ func (group *Group) rejectEnded(named subject) *statev1.DecisionResult {
 	return result
 }
 
-func (group *Group) listAttempts(query *pomonav1.ListAttemptsRequest) *statev1.DecisionResult {
+func (group *Group) listAttempts(query *pomonav1.ListAttemptsRequest, ignoresSealed bool) *statev1.DecisionResult {
 	study, rejection := group.findStudy(query.Study)
 	if rejection != nil {
 		return rejection
 	}
-	limit := clampLimit(query.Limit, maxListedAttemptCount)
+	limit := GetAttemptLimit(query)
 	first := MakeAttemptSubject(&pomonav1.AttemptID{Study: query.Study, Round: query.FirstRound, Attempt: query.FirstAttempt})
-	end := statestore.GetPrefixEnd(appendAttemptPrefix([]byte{subjectIndexPrefix}, query.Study))
-	var historyKeys [][]byte
-	group.store.Scan(makeSubjectIndexKey(first), end, func(_, historyKey []byte) bool {
-		historyKeys = append(historyKeys, historyKey)
-		return len(historyKeys) < limit
-	})
-
 	response := &pomonav1.ListAttemptsResponse{}
-	for _, historyKey := range historyKeys {
-		response.Attempts = append(response.Attempts, group.readHistory(historyKey).Outcome)
-	}
-	if latest := group.findUndecidedAttempt(study); latest != nil && len(historyKeys) < limit &&
+	group.scanAttemptRecords(first.GetAttempt(), func(encoded []byte) bool {
+		response.Attempts = append(response.Attempts, group.decodeRecord(encoded).Outcome)
+		return len(response.Attempts) < limit
+	})
+	if latest := group.findUndecidedAttempt(study); latest != nil && len(response.Attempts) < limit &&
 		makeSubjectKey(latest.Outcome) >= makeSubjectKey(first) {
 		response.Attempts = append(response.Attempts, latest.Outcome)
 	}
-	return &statev1.DecisionResult{Attempts: response}
+	result := &statev1.DecisionResult{Attempts: response}
+	if ignoresSealed {
+		if result.DroppedStudy = group.readDroppedStudy(query.Study); result.DroppedStudy != nil {
+			result.DroppedStudy.LatestRecord = nil
+		}
+	} else if group.mayBeDropped(query.Study, query.FirstRound) {
+		return group.requireSealed(result)
+	}
+	return result
 }
 
 // listAuditRecords omits the first restrictedCount records.
 func (group *Group) listAuditRecords(
 	query *pomonav1.ListAuditRecordsRequest, restrictedCount uint64,
 ) *statev1.DecisionResult {
-	hasPrevious := query.FirstPosition > 0 && query.FirstPosition <= group.historyLength
-	if expected := query.ExpectedPreviousSha256; hasPrevious && len(expected) > 0 {
-		if position := query.FirstPosition - 1; !bytes.Equal(group.hashRecord(position), expected) {
-			return reject(apierror.Conflict, "expected_previous_sha256 is not the hash of record %d", position)
+	// The caller compares the hash of an earlier record than these.
+	hasPrevious := query.FirstPosition >= max(1, group.sealed.DroppedPosition) && query.FirstPosition <= group.historyLength
+	if hasPrevious {
+		if rejection := CheckPreviousHash(query, func() []byte { return group.hashRecord(query.FirstPosition - 1) }); rejection != nil {
+			return rejection
 		}
 	}
 	head := &pomonav1.AuditHead{
@@ -131,37 +122,72 @@ func (group *Group) listAuditRecords(
 		head.RestrictedCount, head.LastRestrictedSha256 = restrictedCount, group.hashRecord(restrictedCount-1)
 	}
 	response := &pomonav1.ListAuditRecordsResponse{Head: head}
-	first, limit := max(query.FirstPosition, restrictedCount), clampLimit(query.Limit, maxListedRecordCount)
-	group.store.Scan(makeHistoryKey(first), makeHistoryKey(max(first, group.historyLength)), func(_, record []byte) bool {
-		response.Records = append(response.Records, record)
-		return len(response.Records) < limit
-	})
-	if query.IncludeSalts {
-		for offset := range uint64(len(response.Records)) {
-			outcome := group.readHistory(makeHistoryKey(first + offset)).Outcome
-			response.Salts = append(response.Salts, group.deriveSalt(outcome))
-		}
+	result, first := &statev1.DecisionResult{AuditRecords: response}, max(query.FirstPosition, restrictedCount)
+	if first >= group.sealed.DroppedPosition {
+		group.scanRecords(first, group.historyLength, func(encoded []byte) bool {
+			if response.Records = append(response.Records, encoded); query.IncludeSalts {
+				response.Salts = append(response.Salts, group.deriveSalt(group.decodeRecord(encoded).Outcome))
+			}
+			return len(response.Records) < GetRecordLimit(query)
+		})
 	}
-	return &statev1.DecisionResult{AuditRecords: response}
+	if query.FirstPosition < group.sealed.DroppedPosition {
+		return group.requireSealed(result)
+	}
+	return result
 }
 
+// CheckPreviousHash rejects a query whose expected_previous_sha256 is set, and differs from the result of getHash.
+func CheckPreviousHash(query *pomonav1.ListAuditRecordsRequest, getHash func() []byte) *statev1.DecisionResult {
+	if expected := query.ExpectedPreviousSha256; len(expected) > 0 && !bytes.Equal(getHash(), expected) {
+		return reject(apierror.Conflict, "expected_previous_sha256 is not the hash of record %d", query.FirstPosition-1)
+	}
+	return nil
+}
+
+// hashRecord takes the position of a stored record, of the last dropped one, or of the last restricted one.
 func (group *Group) hashRecord(position uint64) []byte {
-	hash := sha256.Sum256(group.mustGet(makeHistoryKey(position)))
+	if position+1 == group.sealed.DroppedPosition {
+		return group.sealed.LastDroppedSha256
+	} else if position < group.sealed.DroppedPosition {
+		return group.sealed.LastRestrictedSha256
+	}
+	hash := sha256.Sum256(group.readRecord(position))
 	return hash[:]
 }
 
 // getReleaseRecord looks only at the round's last attempt, because no attempt follows one that commits.
 func (group *Group) getReleaseRecord(query *pomonav1.GetReceiptRequest) *statev1.DecisionResult {
-	prefix := statestore.AppendIntegerKey(appendAttemptPrefix([]byte{subjectIndexPrefix}, query.Study), query.Version)
-	var lastHistoryKey []byte
-	group.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(_, historyKey []byte) bool {
-		lastHistoryKey = historyKey
-		return true
+	var last []byte
+	group.scanAttemptRecords(&pomonav1.AttemptID{Study: query.Study, Round: query.Version}, func(encoded []byte) bool {
+		isOfRound := group.decodeRecord(encoded).Outcome.GetAttempt().Round == query.Version
+		if isOfRound {
+			last = encoded
+		}
+		return isOfRound
 	})
-	if lastHistoryKey == nil || group.readHistory(lastHistoryKey).Outcome.State != stateModelReleased {
+	if last == nil && group.mayBeDropped(query.Study, query.Version) {
+		return group.requireSealed(&statev1.DecisionResult{})
+	}
+	return DescribeRelease(query, last, group.decodeRecord(last).Outcome)
+}
+
+// DescribeRelease answers query from the last record of its round, which has outcome. Both are nil if there is none.
+func DescribeRelease(query *pomonav1.GetReceiptRequest, record []byte, outcome *pomonav1.Outcome) *statev1.DecisionResult {
+	if outcome.GetState() != stateModelReleased {
 		return reject(apierror.NotFound, "no round of study %q has released version %d", query.Study, query.Version)
 	}
-	return &statev1.DecisionResult{AuditRecords: &pomonav1.ListAuditRecordsResponse{Records: [][]byte{group.mustGet(lastHistoryKey)}}}
+	return &statev1.DecisionResult{AuditRecords: &pomonav1.ListAuditRecordsResponse{Records: [][]byte{record}}}
+}
+
+// GetRecordLimit returns the most records that the answer to query has.
+func GetRecordLimit(query *pomonav1.ListAuditRecordsRequest) int {
+	return clampLimit(query.Limit, MaxListedRecordCount)
+}
+
+// GetAttemptLimit returns the most attempts that the answer to query has.
+func GetAttemptLimit(query *pomonav1.ListAttemptsRequest) int {
+	return clampLimit(query.Limit, maxListedAttemptCount)
 }
 
 // clampLimit treats a requested limit of zero as maxLimit.

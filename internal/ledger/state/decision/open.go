@@ -48,6 +48,9 @@ func (group *Group) checkOpening(command *statev1.OpenTransaction) *statev1.Deci
 		}
 		return describeTransaction(existing)
 	}
+	if rejection := group.checkKeyAge(command.Id.Key); rejection != nil {
+		return rejection
+	}
 	if command.TimeoutMs == 0 || command.TimeoutMs > MaxTransactionTimeoutMs {
 		return reject(apierror.InvalidArgument, "timeout is %d ms, expected 1 to %d", command.TimeoutMs, MaxTransactionTimeoutMs)
 	}

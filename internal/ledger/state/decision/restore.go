@@ -178,5 +178,5 @@ func (group *Group) hasAttemptHistory(study string) (found bool) {
 		found = true
 		return false
 	})
-	return found
+	return found || group.readDroppedStudy(study) != nil
 }

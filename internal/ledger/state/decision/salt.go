@@ -7,7 +7,9 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
 // An audit record has three digests that depend on patients. Hospitals read the
@@ -16,6 +18,9 @@ import (
 //
 //	salt   = the first 16 bytes of SHA-256(the group's secret key, subject key)
 //	stored = SHA-256(salt, digest)
+//
+// From cluster version 4, a record has only the first 16 bytes of the two digests by which retries are recognized.
+// They are a fifth of a sealed transaction, and a caller who lacks the salt cannot search for a collision.
 //
 // The salt is derived, so it costs no storage, and it is truncated, so it cannot
 // be extended into another subject's.
@@ -28,6 +33,8 @@ const (
 	// SaltKeySize is the length of SetSaltKey.key.
 	SaltKeySize = 32
 	saltSize    = 16
+
+	shortDigestSize = 16
 
 	separatorReason = restorerecord.SeparatorReason
 )
@@ -87,14 +94,33 @@ func (group *Group) saltDigests(record *pomonav1.AuditRecord) *pomonav1.AuditRec
 			*digest = hashConcatenation(salt, *digest)
 		}
 	}
+	size := group.getRequestDigestSize()
+	record.RequestDigest = record.RequestDigest[:min(len(record.RequestDigest), size)]
+	record.CommitDigest = record.CommitDigest[:min(len(record.CommitDigest), size)]
 	return record
+}
+
+// getRequestDigestSize returns the length of a new record's request_digest and commit_digest. Only Apply may call it.
+func (group *Group) getRequestDigestSize() int {
+	if group.hasShortDigests = group.hasShortDigests || versioned.HasEntered(group.store, clusterversion.Fourth); group.hasShortDigests {
+		return shortDigestSize
+	}
+	return sha256.Size
+}
+
+func (group *Group) deriveSalts(query *statev1.DeriveSalts) *statev1.DecisionResult {
+	response := &pomonav1.ListAuditRecordsResponse{}
+	for _, outcome := range query.Outcomes {
+		response.Salts = append(response.Salts, group.deriveSalt(outcome))
+	}
+	return &statev1.DecisionResult{AuditRecords: response}
 }
 
 // matchesDigest reports whether storedDigest is of the request with requestDigest.
 // storedDigest has no salt while named is undecided, or if it was decided before the key was set.
 func (group *Group) matchesDigest(named subject, storedDigest, requestDigest []byte) bool {
-	if bytes.Equal(storedDigest, requestDigest) ||
-		group.salt != nil && bytes.Equal(storedDigest, hashConcatenation(group.deriveSalt(named), requestDigest)) {
+	if bytes.Equal(storedDigest, requestDigest) || group.salt != nil && len(storedDigest) >= shortDigestSize &&
+		bytes.HasPrefix(hashConcatenation(group.deriveSalt(named), requestDigest), storedDigest) {
 		return true
 	}
 	redacted := group.makeRedactedID(named)

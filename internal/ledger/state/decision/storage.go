@@ -18,6 +18,8 @@ import (
 //	"#"                     DecisionGroupRecord
 //	"#manifest"             see manifest.go (cluster version 3)
 //	"#policies"             see policy.go (cluster version 3)
+//	"#sealed"               SealedHistory (cluster version 4)
+//	"#sealed/" study name   DroppedStudy (cluster version 4)
 //	"t" subject key         TransactionRecord
 //	"g" first sequence:8    SequenceGrant (cluster version 2)
 //	"q" shard:1 position:7  QueuedDecisionRecord
@@ -81,7 +83,7 @@ func (group *Group) loadState() error {
 	group.leases, tableErrors[3] = statestore.OpenTable(group.store, leaseCodec)
 	group.stagedBlobs, tableErrors[4] = statestore.OpenTable(group.store, stagedBlobCodec)
 	group.grants, tableErrors[5] = statestore.OpenTable(group.store, grantCodec)
-	if err := errors.Join(errors.Join(tableErrors[:]...), group.loadRequiredPolicies()); err != nil {
+	if err := errors.Join(errors.Join(tableErrors[:]...), group.loadRequiredPolicies(), group.loadSealedHistory()); err != nil {
 		return err
 	}
 

@@ -47,7 +47,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "dir", "",
 		"keep the cluster's data and logs in a new `DIRECTORY` (default: a temporary one, whose logs are kept on failure)")
 	flags.StringArrayVar(&options.ArchiveLocations, "archive", nil,
-		"archive to `LOCATION`, an absolute path or s3://BUCKET/PREFIX; repeat it for a second one (default: archive in --dir)")
+		"archive to `LOCATION`, an absolute path or s3://BUCKET/PREFIX; repeat it for a second one (default: in --dir, one for each site)")
 	flags.IntVar(&options.firstCore, "first-core", 0, "skip `N` cores, so that several runs can share a machine")
 	flags.IntVar(&options.coreCount, "cores", 0, "use `N` cores instead of the workload's core_count")
 	flags.IntVar(&options.Topology.LedgerNodeCount, "ledger-nodes", 0,
@@ -55,7 +55,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.Topology.ShardCount, "shards", 4, "`N` budget shards")
 	flags.IntVar(&options.Topology.DecisionGroupCount, "decision-groups", 2, "`N` decision groups")
 	flags.IntVar(&options.Topology.ReplicaCount, "replicas", 3, "`N` replicas in each group")
-	flags.IntVar(&options.Topology.AggregatorCount, "aggregators", 2, "`N` aggregators")
+	flags.IntVar(&options.Topology.AggregatorCount, "aggregators", 0, "`N` aggregators (default 2; with sites, one for each and at least 3)")
 	flags.IntVar(&options.Topology.TrusteeCount, "trustees", 4, "`N` trustees")
 	flags.BoolVar(&options.hasRelays, "relays", false, "put a relay in each hospital")
 	flags.IntVar(&options.Topology.ProcessesPerTrustee, "trustee-processes", 1, "`N` processes for each trustee")
@@ -133,7 +133,7 @@ func estimateHeapBytes(definition *workload.Workload) uint64 {
 	// Half of the uploads, each with its plaintext, can wait for about 6 s until a lease moves.
 	const stalledBytesPerParameter, stallSeconds = 4, 6
 	canStall := slices.ContainsFunc(definition.Faults,
-		func(row workload.Fault) bool { return row.Target.Kind == workload.TargetAggregator })
+		func(row workload.Fault) bool { return row.Target.HasAggregator() })
 	for _, model := range definition.ListModels() {
 		byteCount += uint64(model.CohortSize)*bytesPerCohortMember + uint64(model.ClientCount)*bytesPerClient
 		if canStall {

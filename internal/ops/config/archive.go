@@ -24,6 +24,8 @@ type Archive struct {
 	// with this version, or after a restore. From then on the catalog's list applies.
 	Locations []string `toml:"locations"`
 	KeyPath   string   `toml:"key_file"`
+	// Zones maps a location's name to its zone. A location without an entry is outside all zones.
+	Zones map[string]string `toml:"zones,omitempty"`
 	// SnapshotIntervalS is optional; use GetSnapshotInterval.
 	SnapshotIntervalS int `toml:"snapshot_interval_s,omitempty"`
 }

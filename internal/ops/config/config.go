@@ -26,6 +26,8 @@ type File struct {
 	LedgerAddresses []string `toml:"ledger_addresses,omitempty"`
 	// RelayAddresses are host:port of the relays of a client's hospital.
 	RelayAddresses []string `toml:"relay_addresses,omitempty"`
+	// Zone is the site of this process, in the names of ledger.nodes. It is optional, and a ledger node has its own there.
+	Zone string `toml:"zone,omitempty"`
 	// Proxy is the URL of an HTTP proxy for every outbound connection.
 	Proxy string `toml:"proxy,omitempty"`
 	// MetricsAddress is the ip:port on which a server or an agent serves metrics and health, in

@@ -16,6 +16,9 @@ const (
 	MaxDecisionGroupCount = 1024
 )
 
+// maxTextBytes bounds an address, and the name of a zone.
+const maxTextBytes = 255
+
 // Ledger holds a ledger node's settings. When a cluster is initialized, everything but NodeID must
 // be the same on all of its nodes.
 type Ledger struct {
@@ -48,7 +51,6 @@ type LedgerNode struct {
 
 // Validate checks the fields. Its errors call the node key.
 func (node LedgerNode) Validate(key string) error {
-	const maxTextBytes = 255
 	switch {
 	case node.ID == 0:
 		return fmt.Errorf("%s.id is 0, expected at least 1", key)

@@ -58,7 +58,10 @@ func (config *Config) parse(data []byte) error {
 	if err != nil {
 		return err
 	}
-	for _, step := range []func() error{config.loadIdentity, config.validateTables, config.parseProxy, config.validateLedgerAddresses, config.validateRelayAddresses, config.validateMetricsAddress, config.completeServer, config.completeAgent} {
+	for _, step := range []func() error{
+		config.loadIdentity, config.validateTables, config.parseProxy, config.validateLedgerAddresses, config.validateRelayAddresses,
+		config.validateZone, config.validateMetricsAddress, config.completeServer, config.completeAgent,
+	} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -165,6 +168,16 @@ func (config *Config) validateRelayAddresses() error {
 		return fmt.Errorf("relay_addresses does not apply to the certificate's role %s", role)
 	}
 	return validateDialAddresses("relay_addresses", config.RelayAddresses)
+}
+
+func (config *Config) validateZone() error {
+	switch {
+	case config.Zone != "" && config.Ledger != nil:
+		return errors.New("zone does not apply to a ledger node, expected its zone in its entry of ledger.nodes")
+	case len(config.Zone) > maxTextBytes:
+		return fmt.Errorf("zone has %d bytes, expected at most %d", len(config.Zone), maxTextBytes)
+	}
+	return nil
 }
 
 // validateMetricsAddress requires an IP address, so that listening on every interface is explicit.

@@ -30,24 +30,38 @@ func (cluster *Cluster) newArchiveTable() *config.Archive {
 	if len(table.Locations) == 0 {
 		table.Locations = []string{provision.ArchiveDirectoryName}
 	}
+	if cluster.Topology.ZoneCount > 0 {
+		table.Zones = map[string]string{}
+		for index, location := range table.Locations {
+			table.Zones[location] = cluster.Topology.GetZone(index)
+		}
+	}
 	return table
 }
 
-// adaptConfigToBinary removes the table ledger.archive for a release that refuses it, and adds it again at an upgrade.
+// adaptConfigToBinary removes the table ledger.archive and the key zone for a release that refuses them, and adds them
+// again at an upgrade.
 func (process *Process) adaptConfigToBinary() error {
-	if process.archive == nil || process.adaptedBinaryPath == process.binaryPath {
+	if process.archive == nil && process.Zone == "" || process.adaptedBinaryPath == process.binaryPath {
 		return nil
 	}
 	var file config.File
 	text, err := os.ReadFile(process.ConfigPath)
-	if err != nil || config.DecodeTOML(text, &file) != nil || file.Ledger == nil {
+	if err != nil || config.DecodeTOML(text, &file) != nil {
 		return nil //nolint:nilerr // The process reports what is wrong with its configuration.
 	}
 	process.adaptedBinaryPath = process.binaryPath
-	if isEarlier := process.isEarlierRelease(); isEarlier == (file.Ledger.Archive == nil) {
+	isEarlier, isForEarlier := process.isEarlierRelease(), file.Zone == "" && (file.Ledger == nil || file.Ledger.Archive == nil)
+	archive, zone := process.archive, process.Zone
+	if isEarlier == isForEarlier {
 		return nil
-	} else if file.Ledger.Archive = process.archive; isEarlier {
-		file.Ledger.Archive = nil
+	} else if isEarlier {
+		archive, zone = nil, ""
+	}
+	if file.Ledger != nil {
+		file.Ledger.Archive = archive
+	} else {
+		file.Zone = zone
 	}
 	if text, err = file.EncodeTOML(); err != nil {
 		return err

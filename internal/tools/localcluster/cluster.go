@@ -136,12 +136,14 @@ func (cluster *Cluster) createProcesses() error {
 			}
 			cluster.Trustees = append(cluster.Trustees,
 				cluster.newProcess(provision.FormatProcessName(trustee.Name, processIndex), len(cluster.Trustees), trustee.GetPrincipal()))
+			cluster.Trustees[len(cluster.Trustees)-1].Zone = cluster.Topology.GetZone(index)
 		}
 	}
 	for index := range cluster.Topology.HospitalCount * cluster.Topology.RelaysPerHospital {
 		name, hospital := fmt.Sprintf("relay-%d", index), identity.FormatHospitalName(index/cluster.Topology.RelaysPerHospital)
 		cluster.Relays = append(cluster.Relays,
 			cluster.newProcess(name, index, identity.Principal{Role: identity.RoleRelay, Hospital: hospital, Name: name}))
+		cluster.Relays[index].Zone = cluster.Topology.GetZone(index / cluster.Topology.RelaysPerHospital)
 	}
 	for _, process := range cluster.ListProcesses() {
 		port, err := loopback.ReservePort()

@@ -119,6 +119,9 @@ func (cluster *Cluster) newProcessConfig(process *Process) config.File {
 			DataDirectory: filepath.Join(provision.DataDirectoryName, process.Name),
 		},
 	}
+	if process.Principal.Role != identity.RoleLedger {
+		file.Zone = process.Zone
+	}
 	switch process.Principal.Role {
 	case identity.RoleLedger:
 		nodeID, _ := process.Principal.GetLedgerNodeID()

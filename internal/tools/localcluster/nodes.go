@@ -15,7 +15,8 @@ import (
 func (cluster *Cluster) AddStandbyNodes(ctx context.Context) error {
 	request := &pomonav1.UpdateNodesRequest{}
 	for _, node := range cluster.LedgerNodes[cluster.Topology.LedgerNodeCount:] {
-		request.AddedNodes = append(request.AddedNodes, &pomonav1.LedgerNode{Id: uint64(node.Index + 1), Address: node.Address})
+		request.AddedNodes = append(request.AddedNodes,
+			&pomonav1.LedgerNode{Id: uint64(node.Index + 1), Address: node.Address, Zone: node.Zone})
 	}
 	admin, err := cluster.Deployment.IssueIdentity(AdminPrincipal)
 	if err != nil {

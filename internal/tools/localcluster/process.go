@@ -66,6 +66,8 @@ type Process struct {
 	Principal identity.Principal
 	// IsStandby marks a ledger node that is not one of the cluster's first.
 	IsStandby bool
+	// Zone is empty if the cluster has no zones.
+	Zone string
 	// Address is host:port.
 	Address                            string
 	ConfigPath, DataDirectory, LogPath string
@@ -102,6 +104,7 @@ func (cluster *Cluster) newProcess(name string, index int, principal identity.Pr
 		Name:          name,
 		Index:         index,
 		Principal:     principal,
+		Zone:          cluster.Topology.GetZone(index),
 		ConfigPath:    cluster.GetConfigPath(name),
 		DataDirectory: cluster.getPath(provision.DataDirectoryName, name),
 		LogPath:       cluster.getPath(logDirectoryName, name+".log"),

@@ -29,8 +29,19 @@ type Topology struct {
 	HospitalCount       int                    `toml:"hospital_count"`        // 8, or TrusteeCount if that is more
 	RelaysPerHospital   int                    `toml:"relays_per_hospital"`   // 0
 	TokenEncoding       identity.TokenEncoding `toml:"token_encoding"`        // hex
+	// ZoneCount is 0 for no zones. Otherwise the processes of each role, the hospitals and the archive's locations are each
+	// dealt to the zones in turn.
+	ZoneCount int `toml:"zone_count,omitempty"`
 	// Placement uses node IDs from 1. The default is config.Ledger.GetInitialPlacement's.
 	Placement *config.Placement `toml:"placement"`
+}
+
+// GetZone returns the zone of the item at index among those of its kind, or "" if there are no zones.
+func (topology Topology) GetZone(index int) string {
+	if topology.ZoneCount <= 0 {
+		return ""
+	}
+	return fmt.Sprintf("site-%d", index%topology.ZoneCount)
 }
 
 // NoAggregators is the AggregatorCount of a cluster that serves only the ledger's API.
@@ -102,7 +113,7 @@ func (topology *Topology) newLedgerTable(nodeID uint64, addresses []string) *con
 	}
 	for index, address := range addresses {
 		ledger.Nodes = append(ledger.Nodes,
-			config.LedgerNode{ID: uint64(index + 1), Address: address, IsStandby: index >= topology.LedgerNodeCount})
+			config.LedgerNode{ID: uint64(index + 1), Address: address, Zone: topology.GetZone(index), IsStandby: index >= topology.LedgerNodeCount})
 	}
 	return ledger
 }

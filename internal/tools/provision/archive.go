@@ -36,7 +36,10 @@ func CreateArchiveKey(directory string) error {
 // completeArchive takes the locations from description, from previous, or for a test from directory.
 func (inventory *Inventory) completeArchive(directory string, description *Description, previous *Inventory) error {
 	if inventory.ArchiveLocations = description.ArchiveLocations; len(inventory.ArchiveLocations) == 0 && previous != nil {
-		inventory.ArchiveLocations = previous.ArchiveLocations
+		inventory.ArchiveLocations, inventory.ArchiveZones = previous.ArchiveLocations, previous.ArchiveZones
+	}
+	if err := inventory.setArchiveZones(description.ArchiveZones); err != nil {
+		return err
 	}
 	if len(inventory.ArchiveLocations) == 0 {
 		if description.Operator != nil && slices.ContainsFunc(inventory.ListServers(identity.RoleLedger), Server.isRemote) {
@@ -53,6 +56,25 @@ func (inventory *Inventory) completeArchive(directory string, description *Descr
 		}
 	}
 	return config.ValidateArchiveLocations("archive_locations", inventory.ArchiveLocations)
+}
+
+// setArchiveZones does nothing if zonesByLocation is empty.
+func (inventory *Inventory) setArchiveZones(zonesByLocation map[string]string) error {
+	if len(zonesByLocation) == 0 {
+		return nil
+	}
+	inventory.ArchiveZones = map[string]string{}
+	for location, zone := range zonesByLocation {
+		// The message omits the key, because a URL may contain a password.
+		if !slices.Contains(inventory.ArchiveLocations, location) {
+			return fmt.Errorf("archive_zones gives zone %.200q to a location that is not in archive_locations, expected the same spelling in both", zone)
+		}
+		if err := identity.ValidateName("a zone of archive_zones", normalizeWord(zone)); err != nil {
+			return err
+		}
+		inventory.ArchiveZones[location] = normalizeWord(zone)
+	}
+	return nil
 }
 
 // copyArchiveKey gives a new ledger node the key of the deployment in directory. It never creates a second key.

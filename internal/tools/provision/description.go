@@ -30,6 +30,8 @@ type Description struct {
 	Machines      []Machines `toml:"machines"`
 	// ArchiveLocations are required with Operator, unless every ledger node is on this machine.
 	ArchiveLocations []string `toml:"archive_locations"`
+	// ArchiveZones maps each of ArchiveLocations that is at one of the sites to its zone.
+	ArchiveZones map[string]string `toml:"archive_zones"`
 	// Operator, if set, is an existing manifest with the operator's authority. Init then creates no
 	// authority, and no files for a hospital's roles.
 	Operator *identity.Deployment `toml:"-"`

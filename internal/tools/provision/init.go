@@ -193,6 +193,9 @@ func (writer Writer) planServer(directory string, inventory *Inventory, server S
 	manifest := writer.Deployment.GetManifest()
 	file := config.File{Server: &config.Server{ListenAddress: server.ListenAddress, AdvertisedAddress: server.Address}}
 	principal := identity.Principal{Role: server.Role, Name: server.Name}
+	if server.Role != identity.RoleLedger {
+		file.Zone = server.Zone
+	}
 	switch server.Role {
 	case identity.RoleLedger:
 		principal, writer.LedgerAddresses = identity.NewLedgerPrincipal(server.NodeID), nil

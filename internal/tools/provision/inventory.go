@@ -35,6 +35,8 @@ type Inventory struct {
 	Servers         []Server `toml:"servers" json:"servers"`
 
 	ArchiveLocations []string `toml:"archive_locations" json:"archive_locations"`
+	// ArchiveZones is Description.ArchiveZones, with normalized zones.
+	ArchiveZones map[string]string `toml:"archive_zones,omitempty" json:"archive_zones,omitempty"`
 }
 
 // ListServers returns the servers of one role.
@@ -229,7 +231,9 @@ func (inventory *Inventory) newLedgerTable(node Server) *config.Ledger {
 		ShardCount:         inventory.ShardCount,
 		DecisionGroupCount: inventory.DecisionGroupCount,
 		ReplicaCount:       inventory.ReplicaCount,
-		Archive:            &config.Archive{Locations: inventory.ArchiveLocations, KeyPath: filepath.Join(KeyDirectoryName, ArchiveKeyFileName)},
+		Archive: &config.Archive{
+			Locations: inventory.ArchiveLocations, Zones: inventory.ArchiveZones, KeyPath: filepath.Join(KeyDirectoryName, ArchiveKeyFileName),
+		},
 	}
 	for _, server := range inventory.ListServers(identity.RoleLedger) {
 		ledger.Nodes = append(ledger.Nodes,

@@ -78,16 +78,18 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	defer injector.Close()
 	var meter ledgerMeter
 	defer meter.releaseAddresses()
-	cluster, err := localcluster.Open(
-		localcluster.Options{
-			Directory:        options.Directory,
-			BinaryPath:       options.BinaryPath,
-			Topology:         topology,
-			ArchiveLocations: options.ArchiveLocations,
-			ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, meter.addMetricsAddresses(injector.ConfigureProcess)),
-			OmitsLedgerID:    options.Upgrade.OldBinaryPath != "",
-		},
-	)
+	clusterOptions := localcluster.Options{
+		Directory:        options.Directory,
+		BinaryPath:       options.BinaryPath,
+		Topology:         topology,
+		ArchiveLocations: options.ArchiveLocations,
+		ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, meter.addMetricsAddresses(injector.ConfigureProcess)),
+		OmitsLedgerID:    options.Upgrade.OldBinaryPath != "",
+	}
+	if err := injector.ConfigureArchive(&clusterOptions); err != nil {
+		return nil, err
+	}
+	cluster, err := localcluster.Open(clusterOptions)
 	if err != nil {
 		return nil, err
 	}

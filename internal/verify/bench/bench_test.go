@@ -110,3 +110,25 @@ func TestRunReplaysTransactionsInFlightAtFault(t *testing.T) {
 		t.Error("no transaction was replayed because of the fault")
 	}
 }
+
+// The test asserts safety, and the lower bound on latency that the sites' delay sets.
+func TestRunDelaysTrafficBetweenSites(t *testing.T) {
+	t.Parallel()
+	definition, err := workload.Parse([]byte(strings.Replace(tinyWorkload, `"faults": []`,
+		`"sites": [3, 60], "faults": [[1, "site:1", "reboot", 1, "time"], [4, "link:0-2", "flap", 1, "time"]]`, 1)))
+	testutil.RequireNoError(t, err)
+	definition.Duration = 6
+	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
+	record, err := Run(t.Context(),
+		Options{Workload: definition, BinaryPath: clustertest.BuildBinary(t), Directory: t.TempDir(), Logger: logger})
+	testutil.RequireNoError(t, err)
+	if violations := checker.Check(definition, record).Violations; len(violations) > 0 {
+		t.Errorf("violations %v, expected none", violations)
+	}
+	// Each site has one of the three replicas, so every commit crosses between two.
+	for index, transaction := range record.Transactions {
+		if latency := transaction.FinishTime - transaction.ScheduledTime; latency < 2*definition.Sites.GetOneWayDelay() {
+			t.Errorf("transaction %d took %v, expected at least one round trip", index, latency)
+		}
+	}
+}

@@ -17,11 +17,18 @@ const (
 	minDecisionGroupCount = 2
 	minReplicaCount       = 3
 	minAggregatorCount    = 2
-	minTrusteeCount       = 4
+	// minAggregatorCountWithSites leaves two aggregators after the loss of a site.
+	minAggregatorCountWithSites = 3
+	minTrusteeCount             = 4
 )
 
 // completeTopology fills in the defaults, and refuses a cluster too small for the workload.
 func completeTopology(topology localcluster.Topology, definition *workload.Workload) (localcluster.Topology, error) {
+	requiredAggregatorCount := minAggregatorCount
+	if topology.ZoneCount = definition.Sites.GetCount(); topology.ZoneCount > 0 {
+		requiredAggregatorCount = minAggregatorCountWithSites
+		topology.AggregatorCount = cmp.Or(topology.AggregatorCount, max(requiredAggregatorCount, topology.ZoneCount))
+	}
 	for _, field := range []struct {
 		name     string
 		count    *int
@@ -30,7 +37,7 @@ func completeTopology(topology localcluster.Topology, definition *workload.Workl
 		{"shard count", &topology.ShardCount, minShardCount},
 		{"decision group count", &topology.DecisionGroupCount, minDecisionGroupCount},
 		{"replica count", &topology.ReplicaCount, minReplicaCount},
-		{"aggregator count", &topology.AggregatorCount, minAggregatorCount},
+		{"aggregator count", &topology.AggregatorCount, requiredAggregatorCount},
 		{"trustee count", &topology.TrusteeCount, minTrusteeCount},
 	} {
 		if *field.count = cmp.Or(*field.count, field.minCount); *field.count < field.minCount {
@@ -38,7 +45,15 @@ func completeTopology(topology localcluster.Topology, definition *workload.Workl
 		}
 	}
 	topology.HospitalCount = max(topology.HospitalCount, definition.HospitalCount)
+	topology, err := placeReplicas(topology, definition)
+	if err != nil {
+		return topology, err
+	}
 	for index, fault := range definition.Faults {
+		nodeCount := topology.LedgerNodeCount + topology.StandbyNodeCount
+		if fault.Target.Kind == workload.TargetLedgerNode && fault.Target.Index >= nodeCount {
+			return topology, fmt.Errorf("faults[%d] has target %s, but the cluster has %d ledger nodes", index, fault.Target, nodeCount)
+		}
 		if fault.Target.Kind == workload.TargetTrustee && fault.Target.Index >= topology.TrusteeCount {
 			return topology, fmt.Errorf("faults[%d] has target %s, but the cluster has %d trustees",
 				index, fault.Target, topology.TrusteeCount)
@@ -47,6 +62,11 @@ func completeTopology(topology localcluster.Topology, definition *workload.Workl
 			return topology, fmt.Errorf("faults[%d] has target %s, but the cluster has no relays; set --relays", index, fault.Target)
 		}
 	}
+	return topology, nil
+}
+
+// placeReplicas sets the ledger's node count, and its placement if a fault targets a whole group.
+func placeReplicas(topology localcluster.Topology, definition *workload.Workload) (localcluster.Topology, error) {
 	if !slices.ContainsFunc(definition.Faults, func(fault workload.Fault) bool { return fault.Target.IsWholeGroup() }) {
 		topology.LedgerNodeCount = cmp.Or(topology.LedgerNodeCount, topology.ReplicaCount)
 		return topology, nil

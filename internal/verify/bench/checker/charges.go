@@ -132,7 +132,7 @@ func (checker modelChecker) checkReservationEnd(attempt *history.Attempt) {
 	// fault of any aggregator counts as the owner's, unless the attempt went on to commit.
 	stopTime := attempt.OpenTime + checker.model.GetPeriodFraction(workload.UploadFraction)
 	for index, fault := range checker.history.Faults {
-		isAggregator := checker.workload.Faults[index].Target.Kind == workload.TargetAggregator
+		isAggregator := checker.workload.Faults[index].Target.HasAggregator()
 		if isAggregator && !attempt.IsCharged() && fault.HasOnsetDuring(attempt.OpenTime, stopTime) {
 			stopTime = fault.Onset
 		}

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,14 +10,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/fault/proxy"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
 // beginAction applies a fault's action, and returns the function that ends it.
 func (injector *Injector) beginAction(injection *injection, target target) (endAction func()) {
-	isInside := func(endpoint string) bool { return slices.Contains(target.endpoints, endpoint) }
-	isSentByTarget := func(sender, _ string) bool { return isInside(sender) }
+	endpoints, isOutgoing := target.listEndpoints(), target.getOutgoingMatcher()
+	isSentByTarget := func(sender, _ string) bool { return slices.Contains(endpoints, sender) }
+	isCrossing := func(sender, receiver string) bool {
+		return isOutgoing(sender, receiver) || isOutgoing(receiver, sender)
+	}
 	applyToNodes := func(action func(*node) error) {
 		var group sync.WaitGroup
 		for _, node := range target.nodes {
@@ -28,14 +34,18 @@ func (injector *Injector) beginAction(injection *injection, target target) (endA
 		}
 		group.Wait()
 	}
-	// A hospital's clients run in the generator's process, so only their traffic can be stopped.
-	isHospital := injection.Target.Kind == workload.TargetHospital
 
 	switch injection.Action {
 	case workload.ActionPartition:
-		return injector.proxy.AddRule(
-			proxy.Rule{IsHeld: true, Matches: func(sender, receiver string) bool { return isInside(sender) != isInside(receiver) }})
+		return injector.proxy.AddRule(proxy.Rule{IsHeld: true, Matches: isCrossing})
+	case workload.ActionOneWayPartition:
+		return injector.proxy.AddRule(proxy.Rule{IsHeld: true, Matches: isOutgoing})
+	case workload.ActionFlap:
+		return injector.beginFlapping(proxy.Rule{IsHeld: true, Matches: isCrossing})
 	case workload.ActionSlow:
+		if injection.Target.Kind == workload.TargetLink {
+			return injector.proxy.AddRule(proxy.Rule{Delay: slowDelay, Matches: isCrossing})
+		}
 		removeDelay := injector.proxy.AddRule(proxy.Rule{Delay: slowDelay, Matches: isSentByTarget})
 		applyToNodes((*node).beginSlowSync)
 		return func() {
@@ -43,8 +53,9 @@ func (injector *Injector) beginAction(injection *injection, target target) (endA
 			removeDelay()
 		}
 	case workload.ActionPause:
+		// What has no process can be paused only by stopping its traffic.
 		removeHold := injector.proxy.AddRule(proxy.Rule{IsHeld: true, Matches: func(sender, receiver string) bool {
-			return isHospital && (isInside(sender) || isInside(receiver))
+			return slices.Contains(target.simulatedEndpoints, sender) || slices.Contains(target.simulatedEndpoints, receiver)
 		}})
 		applyToNodes((*node).beginPause)
 		return func() {
@@ -61,6 +72,26 @@ func (injector *Injector) beginAction(injection *injection, target target) (endA
 			applyToNodes((*node).endKill)
 			injector.recordFailure(os.RemoveAll(injector.getCopyDirectory(injection)))
 		}
+	}
+}
+
+// beginFlapping applies rule at once, and then in every second flapInterval.
+func (injector *Injector) beginFlapping(rule proxy.Rule) (endAction func()) {
+	ctx, cancel := context.WithCancel(injector.ctx)
+	removeRule := injector.proxy.AddRule(rule)
+	var flapping sync.WaitGroup
+	flapping.Go(func() {
+		for {
+			_ = transport.Sleep(ctx, flapInterval) // The next Sleep returns the same error.
+			if removeRule(); transport.Sleep(ctx, flapInterval) != nil {
+				return
+			}
+			removeRule = injector.proxy.AddRule(rule)
+		}
+	})
+	return func() {
+		cancel()
+		flapping.Wait()
 	}
 }
 
@@ -91,7 +122,7 @@ func (injector *Injector) replaceDisk(injection *injection, node *node) error {
 	switch {
 	case injection.Action == workload.ActionEmptyDisk:
 		return errors.Join(os.RemoveAll(node.DataDirectory), os.MkdirAll(node.DataDirectory, directoryMode))
-	case injection.Action == workload.ActionOldDisk && isLedgerTarget(injection.Target):
+	case injection.Action == workload.ActionOldDisk && node.Principal.Role == identity.RoleLedger:
 		return errors.Join(os.RemoveAll(node.DataDirectory),
 			os.Rename(filepath.Join(injector.getCopyDirectory(injection), node.Name), node.DataDirectory))
 	default:

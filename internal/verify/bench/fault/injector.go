@@ -1,11 +1,11 @@
 // Package fault injects a workload's faults into a local cluster: signals and data directories of
 // real processes, a proxy on their sockets, and a delay on their fsync calls. It needs no privileges,
-// and the service has no code for it.
+// and the service has no code for it. The same proxy adds the round trip between the workload's sites.
 //
 // The caller's duties, in order:
 //
 //  1. Call [RunWrapperIfRequested] at the start of main.
-//  2. Pass [Injector.ConfigureProcess] to localcluster.Open, and give each client its proxy URL.
+//  2. Call [Injector.ConfigureArchive], pass [Injector.ConfigureProcess] to localcluster.Open, and give each client its proxy URL.
 //  3. Call [Injector.Start] at the end of setup.
 //  4. Call [Injector.ReachPoint] at each point of each round.
 //  5. Call [Injector.Finish] when the work has ended, and [Injector.Close] after the cluster's.
@@ -36,9 +36,8 @@ const (
 	slowDelay = 400 * time.Millisecond
 	// oldDiskAge is the age of the copy that action old_disk restores.
 	oldDiskAge = 60 * time.Second
-
-	// operatorEndpoint is the proxy's name for every client that belongs to no hospital.
-	operatorEndpoint = "operator"
+	// flapInterval is how long action flap holds the traffic, and then how long it delivers it. It exceeds an election timeout.
+	flapInterval = 3 * time.Second
 )
 
 // RunWrapperIfRequested does not return if an Injector started this process, to wrap a ledger node or as a subprocess.
@@ -65,6 +64,8 @@ type Injector struct {
 	logger     *slog.Logger
 	proxy      *proxy.Process
 	injections []*injection
+	// buckets are the proxy's names for the archive's locations. It is empty without sites.
+	buckets []string
 
 	// Start sets the fields below, and then closes started.
 	started     chan struct{}
@@ -84,22 +85,23 @@ type Injector struct {
 // NewInjector returns an injector for definition's faults. The caller must call Close.
 func NewInjector(definition *workload.Workload, logger *slog.Logger) *Injector {
 	injector := &Injector{definition: definition, logger: logger, injections: listInjections(definition), started: make(chan struct{})}
-	injector.proxy = proxy.NewProcess(injector.recordFailure)
+	injector.proxy = proxy.NewProcess(definition.Sites.GetOneWayDelay(), injector.recordFailure)
+	injector.placeClients()
 	return injector
 }
 
-// isProxyNeeded reports whether some fault acts on connections that principal dials. All other
+// isProxyNeeded reports whether the sites or some fault act on connections that principal dials. All other
 // connections stay direct, and cost nothing.
 func (injector *Injector) isProxyNeeded(principal identity.Principal) bool {
 	role := principal.Role
 	isAtHospital := role.IsHospitalRole() && role != identity.RoleTrustee
-	return slices.ContainsFunc(injector.definition.Faults, func(fault workload.Fault) bool {
+	return injector.definition.Sites != nil || slices.ContainsFunc(injector.definition.Faults, func(fault workload.Fault) bool {
 		switch {
 		case fault.Trigger == workload.TriggerAfterUnmask && role == identity.RoleAggregator:
 			return true
 		case fault.Target.Kind == workload.TargetHospital:
 			return isAtHospital && principal.Hospital == identity.FormatHospitalName(fault.Target.Index)
-		case fault.Action != workload.ActionPartition && fault.Action != workload.ActionSlow:
+		case !fault.Action.IsNetworkFault():
 			return false
 		case fault.Target.Kind == workload.TargetAggregator:
 			return role == identity.RoleAggregator || isAtHospital
@@ -114,14 +116,14 @@ func (injector *Injector) isProxyNeeded(principal identity.Principal) bool {
 }
 
 // getEndpoint returns the proxy's name for principal. A hospital's clients share one, and so do its relays.
-func getEndpoint(principal identity.Principal) string {
+func (injector *Injector) getEndpoint(principal identity.Principal) string {
 	switch principal.Role {
 	case identity.RoleLedger, identity.RoleAggregator, identity.RoleTrustee:
 		return string(principal.Role) + "/" + principal.Name
 	case identity.RoleRelay:
 		return string(principal.Role) + "/" + principal.Hospital
 	default:
-		return cmp.Or(principal.Hospital, operatorEndpoint)
+		return cmp.Or(principal.Hospital, injector.getOperatorEndpoint(parseClientIndex(principal.Name)))
 	}
 }
 
@@ -131,7 +133,7 @@ func (injector *Injector) GetProxyURL(principal identity.Principal) *url.URL {
 	if !injector.isProxyNeeded(principal) {
 		return nil
 	}
-	proxyURL, err := injector.proxy.AddSource(getEndpoint(principal))
+	proxyURL, err := injector.proxy.AddSource(injector.getEndpoint(principal))
 	injector.recordFailure(err)
 	return proxyURL
 }
@@ -139,16 +141,20 @@ func (injector *Injector) GetProxyURL(principal identity.Principal) *url.URL {
 // AddStandIn registers a server that answers for process at address, such as a trustee's tap. The
 // process's network faults then apply to that address too.
 func (injector *Injector) AddStandIn(process *localcluster.Process, address string) {
-	injector.recordFailure(injector.proxy.AddDestination(getEndpoint(process.Principal), address))
+	injector.recordFailure(injector.proxy.AddDestination(injector.getEndpoint(process.Principal), address))
 }
 
 // ConfigureProcess returns the proxy and the wrapper that the faults need for process. Start reports
 // any failure.
 func (injector *Injector) ConfigureProcess(process *localcluster.Process) (options localcluster.ProcessOptions) {
-	added := &node{Process: process, endpoint: getEndpoint(process.Principal)}
+	added := &node{Process: process, endpoint: injector.getEndpoint(process.Principal)}
+	injector.recordFailure(injector.proxy.PlaceEndpoint(added.endpoint, process.Zone))
 	injector.recordFailure(injector.proxy.AddDestination(added.endpoint, process.Address))
 	if proxyURL := injector.GetProxyURL(process.Principal); proxyURL != nil {
 		options.ProxyURL = proxyURL.String()
+		if process.Principal.Role == identity.RoleLedger && len(injector.buckets) > 0 {
+			options.Environment = append(options.Environment, listBucketVariables(proxyURL)...)
+		}
 	}
 	// Only a ledger node calls fsync.
 	if process.Principal.Role == identity.RoleLedger && slices.ContainsFunc(injector.definition.Faults, func(fault workload.Fault) bool {

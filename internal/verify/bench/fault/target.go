@@ -22,12 +22,30 @@ var lookupRetryPolicy = transport.RetryPolicy{MaxDelay: 100 * time.Millisecond, 
 // target is what a fault acts on.
 type target struct {
 	nodes []*node
-	// endpoints are the proxy's names for the nodes, or for a hospital.
-	endpoints []string
+	// simulatedEndpoints are the proxy's names for what has no process: a hospital's clients, and archive locations.
+	simulatedEndpoints []string
+	// linkedEndpoints is set for a link. They are its second site's, and the other fields are its first site's.
+	linkedEndpoints []string
 }
 
+func (target target) listEndpoints() []string {
+	return append(listEndpoints(target.nodes), target.simulatedEndpoints...)
+}
+
+// getOutgoingMatcher returns a proxy.Rule's Matches for the traffic that leaves the target, on its link if it is one.
+func (target target) getOutgoingMatcher() func(sender, receiver string) bool {
+	endpoints := target.listEndpoints()
+	return func(sender, receiver string) bool {
+		return slices.Contains(endpoints, sender) && !slices.Contains(endpoints, receiver) &&
+			(target.linkedEndpoints == nil || slices.Contains(target.linkedEndpoints, receiver))
+	}
+}
+
+// isLedgerTarget reports whether the target's processes include a ledger node.
 func isLedgerTarget(target workload.Target) bool {
-	return target.IsBudgetShard() || target.Kind == workload.TargetDecisionLeader || target.Kind == workload.TargetDecisionGroup
+	return target.IsBudgetShard() || slices.Contains([]workload.TargetKind{
+		workload.TargetDecisionLeader, workload.TargetDecisionGroup, workload.TargetLedgerNode, workload.TargetSite,
+	}, target.Kind)
 }
 
 func listEndpoints(nodes []*node) (endpoints []string) {
@@ -60,14 +78,20 @@ func (injector *Injector) findTarget(name workload.Target) (target, error) {
 			return node.Principal.Role == identity.RoleRelay && node.Principal.Hospital == hospital
 		})
 		if name.Kind == workload.TargetHospital {
-			return target{nodes, append(listEndpoints(nodes), hospital)}, nil
+			return target{nodes: nodes, simulatedEndpoints: []string{hospital}}, nil
 		}
+	case workload.TargetSite:
+		return injector.findSite(name.Index), nil
+	case workload.TargetLink:
+		link := injector.findSite(name.Index)
+		link.linkedEndpoints = append([]string{}, injector.findSite(name.OtherIndex).listEndpoints()...)
+		return link, nil
 	case workload.TargetTrustee:
 		nodes = injector.listNodes(injector.environment.Cluster.Trustees[name.Index])
 	case workload.TargetAggregator:
 		nodes = make([]*node, 1)
 		nodes[0], err = injector.findAggregator(ctx, name.Index)
-	case workload.TargetLedgerShard, workload.TargetDecisionGroup:
+	case workload.TargetLedgerShard, workload.TargetDecisionGroup, workload.TargetLedgerNode:
 		nodes = injector.listReplicas(name)
 	default:
 		nodes = make([]*node, 1)
@@ -76,7 +100,7 @@ func (injector *Injector) findTarget(name workload.Target) (target, error) {
 	if err != nil {
 		return target{}, fmt.Errorf("find %s: %w", name, err)
 	}
-	return target{nodes, listEndpoints(nodes)}, nil
+	return target{nodes: nodes}, nil
 }
 
 func (injector *Injector) findAggregator(ctx context.Context, modelIndex int) (*node, error) {
@@ -109,8 +133,14 @@ func (injector *Injector) getLedgerNode(nodeID uint64) *node {
 	return injector.listNodes(injector.environment.Cluster.LedgerNodes[nodeID-1])[0]
 }
 
-// listReplicas returns every node of a ledger target's group.
+// listReplicas returns every ledger node that a ledger target can mean.
 func (injector *Injector) listReplicas(name workload.Target) (nodes []*node) {
+	if name.Kind == workload.TargetLedgerNode {
+		return injector.listNodes(injector.environment.Cluster.LedgerNodes[name.Index])
+	}
+	if name.Kind == workload.TargetSite {
+		return slices.DeleteFunc(injector.findSite(name.Index).nodes, func(node *node) bool { return node.Principal.Role != identity.RoleLedger })
+	}
 	_, _, nodeIDs := injector.findGroup(name)
 	for _, nodeID := range nodeIDs {
 		nodes = append(nodes, injector.getLedgerNode(nodeID))

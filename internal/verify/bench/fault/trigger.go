@@ -142,7 +142,7 @@ func (injector *Injector) fireAfterUnmask(injection *injection) error {
 			return
 		}
 		// A stopped aggregator has not sent its release, so the proxy must not deliver it either.
-		if injection.Target.Kind == workload.TargetAggregator && injection.Action == workload.ActionPause {
+		if injection.Target.HasAggregator() && injection.Action == workload.ActionPause {
 			injector.fireFault(injection, removeHold)
 			return
 		}
@@ -184,7 +184,7 @@ func (injector *Injector) fireFault(injection *injection, onEnd func()) {
 	injector.environment.Log.RecordFault(injection.index, onset, onset+duration)
 	endAction := injector.beginAction(injection, target)
 	injector.logger.Info("fault began", "index", injection.index, "action", injection.Action, "target", injection.Target,
-		"trigger", injection.Trigger, "endpoints", target.endpoints, "time", onset.Round(time.Millisecond))
+		"trigger", injection.Trigger, "endpoints", target.listEndpoints(), "time", onset.Round(time.Millisecond))
 	injector.tasks.Go(func() {
 		_ = transport.Sleep(injector.ctx, onset+duration-injector.getElapsed())
 		endAction()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -12,7 +13,7 @@ import (
 type TargetKind string
 
 // The kinds of target. Target.Index is a patient index for the first three, a model index for the
-// next three, and otherwise a trustee or hospital index.
+// next three, and otherwise the index of a trustee, hospital, ledger node or site.
 const (
 	TargetLedgerLeader   TargetKind = "ledger_leader"
 	TargetLedgerFollower TargetKind = "ledger_follower"
@@ -23,7 +24,12 @@ const (
 	TargetTrustee        TargetKind = "trustee"
 	TargetHospital       TargetKind = "hospital"
 	// TargetRelay is a hospital's relay without its clients.
-	TargetRelay TargetKind = "relay"
+	TargetRelay      TargetKind = "relay"
+	TargetLedgerNode TargetKind = "ledger_node"
+	// TargetSite is a site's ledger nodes, aggregators and archive locations.
+	TargetSite TargetKind = "site"
+	// TargetLink is the traffic between two such sites, Index and OtherIndex.
+	TargetLink TargetKind = "link"
 )
 
 // Action is what a fault does to its target.
@@ -37,12 +43,26 @@ const (
 	ActionSlow      Action = "slow"
 	ActionEmptyDisk Action = "empty_disk"
 	ActionOldDisk   Action = "old_disk"
+	// ActionReboot is ActionKill, and also discards what the target kept in its machine's memory.
+	ActionReboot Action = "reboot"
+	// ActionOneWayPartition stops only the traffic that the target sends. For a link, that is its first site's.
+	ActionOneWayPartition Action = "one_way_partition"
+	// ActionFlap alternates between ActionPartition and no fault.
+	ActionFlap Action = "flap"
 )
 
 // IsCrash reports whether the action kills its target.
 func (action Action) IsCrash() bool {
-	return action == ActionKill || action == ActionEmptyDisk || action == ActionOldDisk
+	return action == ActionKill || action == ActionReboot || action == ActionEmptyDisk || action == ActionOldDisk
 }
+
+// IsNetworkFault reports whether the action holds or delays its target's traffic.
+func (action Action) IsNetworkFault() bool { return slices.Contains(networkActions, action) }
+
+var (
+	networkActions = []Action{ActionPartition, ActionOneWayPartition, ActionFlap, ActionSlow}
+	allActions     = append([]Action{ActionKill, ActionReboot, ActionPause, ActionEmptyDisk, ActionOldDisk}, networkActions...)
+)
 
 // Trigger is the event at which a fault begins.
 type Trigger string
@@ -56,10 +76,10 @@ const (
 	TriggerAfterUnmask    Trigger = "after_unmask"
 )
 
-// Target is "kind:index".
+// Target is "kind:index", or "link:index-other_index".
 type Target struct {
-	Kind  TargetKind
-	Index int
+	Kind              TargetKind
+	Index, OtherIndex int
 }
 
 // IsBudgetShard reports whether the target is all or part of the budget shard of patient Index.
@@ -69,7 +89,12 @@ func (target Target) IsBudgetShard() bool {
 
 // HandlesUploads reports whether the target sends, forwards or receives masked vectors.
 func (target Target) HandlesUploads() bool {
-	return target.Kind == TargetAggregator || target.Kind == TargetHospital || target.Kind == TargetRelay
+	return target.HasAggregator() || target.Kind == TargetHospital || target.Kind == TargetRelay || target.Kind == TargetLink
+}
+
+// HasAggregator reports whether the target's processes include an aggregator.
+func (target Target) HasAggregator() bool {
+	return target.Kind == TargetAggregator || target.Kind == TargetSite
 }
 
 // IsWholeGroup reports whether the target is every replica of a Raft group.
@@ -82,7 +107,12 @@ func (target Target) hasModelIndex() bool {
 }
 
 // String returns the form that a workload file uses.
-func (target Target) String() string { return fmt.Sprintf("%s:%d", target.Kind, target.Index) }
+func (target Target) String() string {
+	if target.Kind == TargetLink {
+		return fmt.Sprintf("%s:%d-%d", target.Kind, target.Index, target.OtherIndex)
+	}
+	return fmt.Sprintf("%s:%d", target.Kind, target.Index)
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (target Target) MarshalText() ([]byte, error) { return []byte(target.String()), nil }
@@ -90,11 +120,17 @@ func (target Target) MarshalText() ([]byte, error) { return []byte(target.String
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (target *Target) UnmarshalText(text []byte) error {
 	kind, indexText, _ := strings.Cut(string(text), ":")
-	index, err := strconv.Atoi(indexText)
-	if err != nil {
-		return fmt.Errorf("target is %q, expected KIND:INDEX", text)
+	otherIndexText, expectedForm := "0", "KIND:INDEX"
+	if TargetKind(kind) == TargetLink {
+		indexText, otherIndexText, _ = strings.Cut(indexText, "-")
+		expectedForm = "link:SITE-SITE"
 	}
-	*target = Target{TargetKind(kind), index}
+	index, err := strconv.Atoi(indexText)
+	otherIndex, otherErr := strconv.Atoi(otherIndexText)
+	if err != nil || otherErr != nil {
+		return fmt.Errorf("target is %q, expected %s", text, expectedForm)
+	}
+	*target = Target{TargetKind(kind), index, otherIndex}
 	return nil
 }
 
@@ -127,18 +163,31 @@ func (fault Fault) MarshalJSON() ([]byte, error) { return json.Marshal(fault.lis
 
 func (fault Fault) validateFields(workload *Workload, modelCount int) error {
 	// The trustee count belongs to the cluster, and each trustee to a different hospital.
-	indexCount := workload.HospitalCount
-	if fault.Target.IsBudgetShard() {
+	indexCount, actions := workload.HospitalCount, allActions
+	switch target := fault.Target; {
+	case target.IsBudgetShard():
 		indexCount = workload.PatientCount
-	} else if fault.Target.hasModelIndex() {
+	case target.hasModelIndex():
 		indexCount = modelCount
+	case target.Kind == TargetLedgerNode:
+		indexCount = maxLedgerNodeCount
+	case target.Kind != TargetSite && target.Kind != TargetLink:
+	case workload.Sites == nil:
+		return fmt.Errorf("target is %s, but the workload has no sites", target)
+	case target.Kind == TargetSite:
+		indexCount = workload.Sites.Count
+	case target.Index == target.OtherIndex:
+		return fmt.Errorf("target is %s, expected two different sites", target)
+	default:
+		indexCount, actions = workload.Sites.Count, networkActions
 	}
 	return cmp.Or(
 		checkRange("at_s", fault.At, 0, workload.Duration),
-		checkChoice("target", fault.Target.Kind, TargetLedgerLeader, TargetLedgerFollower, TargetLedgerShard,
-			TargetDecisionLeader, TargetDecisionGroup, TargetAggregator, TargetTrustee, TargetHospital, TargetRelay),
+		checkChoice("target", fault.Target.Kind, TargetLedgerLeader, TargetLedgerFollower, TargetLedgerShard, TargetDecisionLeader,
+			TargetDecisionGroup, TargetAggregator, TargetTrustee, TargetHospital, TargetRelay, TargetLedgerNode, TargetSite, TargetLink),
 		checkRange("the index of target "+string(fault.Target.Kind), fault.Target.Index, 0, indexCount-1),
-		checkChoice("action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionSlow, ActionEmptyDisk, ActionOldDisk),
+		checkRange("the second index of target "+string(fault.Target.Kind), fault.Target.OtherIndex, 0, indexCount-1),
+		checkChoice("action", fault.Action, actions...),
 		checkRange("duration_s", fault.Duration, 0, maxDuration),
 		checkChoice("trigger", fault.Trigger, TriggerTime, TriggerAfterAdmission, TriggerAfterUploads, TriggerAfterCommit,
 			TriggerAfterUnmask),

@@ -8,12 +8,13 @@ import (
 )
 
 const (
-	maxDuration      = 7 * 24 * 3600
-	maxPatientCount  = 1 << 30
-	maxHospitalCount = 10_000
-	maxModelCount    = 100_000
-	maxClientCount   = 1 << 15
-	maxClassCount    = 256
+	maxDuration        = 7 * 24 * 3600
+	maxPatientCount    = 1 << 30
+	maxHospitalCount   = 10_000
+	maxModelCount      = 100_000
+	maxClientCount     = 1 << 15
+	maxLedgerNodeCount = 256
+	maxClassCount      = 256
 	// maxAllowance keeps a capacity below 2^63 units.
 	maxAllowance = 1000
 	// minCost is 1,000 units, so that rounding a cost to whole units stays below 1%.
@@ -35,6 +36,7 @@ func (workload *Workload) validateFields() error {
 		checkRange("hospital_dropout_rate", workload.HospitalDropoutRate, 0, 1),
 		checkRange("straggler_fraction", workload.StragglerFraction, 0, 1),
 		checkRange("start_spread", workload.StartSpread, 0, 1000),
+		addFieldName("sites", workload.Sites.validateFields()),
 		validateClasses(workload.AllowanceClasses),
 		addFieldName("direct_transactions", workload.DirectTransactions.validateFields(workload.HotPatientCount)),
 		addFieldName("pass_criteria", workload.PassCriteria.validateFields()),

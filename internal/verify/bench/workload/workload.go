@@ -1,5 +1,5 @@
 // Package workload parses and validates the JSON files that describe a benchmark run.
-// Every field of [Workload] but hospital_count is required. Times are seconds from the end of setup, and privacy
+// Every field of [Workload] but hospital_count and sites is required. Times are seconds from the end of setup, and privacy
 // amounts are zCDP rho. Every study has a clip norm of 1 and retains 3 versions.
 package workload
 
@@ -56,6 +56,8 @@ type Workload struct {
 	Seed uint64 `json:"seed"`
 	// CoreCount pins the service and the generator to this many cores together. It is nil for a run on several machines.
 	CoreCount *int `json:"core_count"`
+	// Sites is nil if there is no delay between any two processes.
+	Sites *Sites `json:"sites"`
 	// Duration is the time before which rounds and transactions start. The run waits for them to end.
 	Duration      Seconds `json:"duration_s"`
 	PatientCount  int     `json:"patient_count"`
@@ -157,13 +159,13 @@ func Load(path string) (*Workload, error) {
 }
 
 // Parse decodes and validates a workload. An unknown field is an error, and so is a missing one
-// other than hospital_count.
+// other than hospital_count and sites.
 func Parse(text []byte) (*Workload, error) {
 	if len(text) > maxFileBytes {
 		return nil, fmt.Errorf("the workload exceeds %d bytes", maxFileBytes)
 	}
 	workload := &Workload{HospitalCount: defaultHospitalCount}
-	if err := decodeObject(text, workload, "hospital_count"); err != nil {
+	if err := decodeObject(text, workload, "hospital_count", "sites"); err != nil {
 		if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
 			return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(text[:syntaxError.Offset], []byte("\n")), err)
 		}

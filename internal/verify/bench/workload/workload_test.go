@@ -73,6 +73,14 @@ func TestParseNamesInvalidField(t *testing.T) {
 		{noFaults, `"faults": [[1, "trustee:0", "stop", 1, "time"]]`, `action is "stop"`},
 		{noFaults, `"faults": [[1, "trustee:0", "kill", 1, "later"]]`, `trigger is "later"`},
 		{noFaults, `"faults": [[31, "trustee:0", "kill", 1, "time"]]`, `at_s is 31`},
+		{noFaults, `"faults": [], "sites": [0, 40]`, `sites: site_count is 0`},
+		{noFaults, `"faults": [], "sites": [3, -1]`, `sites: round_trip_ms is -1`},
+		{noFaults, `"faults": [[1, "site:0", "kill", 1, "time"]]`, `the workload has no sites`},
+		{noFaults, `"faults": [[1, "site:3", "reboot", 1, "time"]], "sites": [3, 40]`, `target site is 3, expected 0 to 2`},
+		{noFaults, `"faults": [[1, "link:0", "flap", 1, "time"]], "sites": [3, 40]`, `expected link:SITE-SITE`},
+		{noFaults, `"faults": [[1, "link:1-1", "flap", 1, "time"]], "sites": [3, 40]`, `expected two different sites`},
+		{noFaults, `"faults": [[1, "link:0-3", "flap", 1, "time"]], "sites": [3, 40]`, `second index of target link is 3`},
+		{noFaults, `"faults": [[1, "link:0-1", "kill", 1, "time"]], "sites": [3, 40]`, `action is "kill"`},
 	} {
 		_, err := workload.Parse([]byte(strings.Replace(historytest.WorkloadJSON, testCase.original, testCase.replacement, 1)))
 		if err == nil || !strings.Contains(err.Error(), testCase.expectedError) {
@@ -85,6 +93,7 @@ func TestParseNamesInvalidField(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(historytest.WorkloadJSON)
 	f.Add(strings.Replace(historytest.WorkloadJSON, `"faults": []`, `"faults": [[1, "ledger_shard:7", "slow", 1, "time"]]`, 1))
+	f.Add(strings.Replace(historytest.WorkloadJSON, `"faults": []`, `"faults": [[1, "link:0-2", "flap", 1, "time"]], "sites": [3, 40]`, 1))
 	f.Fuzz(func(t *testing.T, text string) {
 		definition, err := workload.Parse([]byte(text))
 		if err != nil {

@@ -28,14 +28,20 @@ type Process struct {
 
 // State is all that the parent sends to the child.
 type State struct {
-	DestinationsByAddress map[string]string
+	DestinationsByAddress, LocationsByBucket map[string]string
+	Zones                                    Zones
 	// RulesByLink has the combined rule of each sender and receiver that any rule matches.
 	RulesByLink map[[2]string]Rule
 }
 
-// NewProcess returns a proxy without sources. reportFailure receives each failure to change the rules.
-func NewProcess(reportFailure func(error)) *Process {
-	return &Process{reportFailure: reportFailure, state: State{DestinationsByAddress: map[string]string{}}}
+// NewProcess returns a proxy without sources, with oneWayDelay between zones. reportFailure receives each failure to
+// change the rules.
+func NewProcess(oneWayDelay time.Duration, reportFailure func(error)) *Process {
+	return &Process{reportFailure: reportFailure, state: State{
+		DestinationsByAddress: map[string]string{},
+		LocationsByBucket:     map[string]string{},
+		Zones:                 Zones{ZonesByEndpoint: map[string]string{}, OneWayDelay: oneWayDelay},
+	}}
 }
 
 // sendState returns once the child applies the current destinations and rules. The caller holds the mutex.
@@ -94,6 +100,25 @@ func (process *Process) AddDestination(name, address string) error {
 	return process.addEndpoint(name)
 }
 
+// AddBucket is [Proxy.AddBucket].
+func (process *Process) AddBucket(name, location string) error {
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	process.state.LocationsByBucket[name] = location
+	return process.addEndpoint(name)
+}
+
+// PlaceEndpoint sets the zone of the endpoint name. The default is the empty zone.
+func (process *Process) PlaceEndpoint(name, zone string) error {
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	if process.state.Zones.ZonesByEndpoint[name] == zone {
+		return nil
+	}
+	process.state.Zones.ZonesByEndpoint[name] = zone
+	return process.sendState()
+}
+
 // AddRule is [Proxy.AddRule].
 func (process *Process) AddRule(rule Rule) (removeRule func()) {
 	updateRules := func(update func([]*Rule) []*Rule) {
@@ -140,13 +165,19 @@ func (child Child) AddSource(name string, proxyURL *string) error {
 	return err
 }
 
-// SetState adds the destinations, and replaces all rules at once.
+// SetState adds the destinations and buckets, sets the zones, and replaces all rules at once.
 func (child Child) SetState(state State, _ *bool) error {
 	for address, name := range state.DestinationsByAddress {
 		if err := child.proxy.AddDestination(name, address); err != nil {
 			return err
 		}
 	}
+	for name, location := range state.LocationsByBucket {
+		if err := child.proxy.AddBucket(name, location); err != nil {
+			return err
+		}
+	}
+	child.proxy.SetZones(state.Zones)
 	// Links with the same effect share one rule, so that a lookup visits only a few.
 	var rules []*Rule
 	for _, effect := range state.RulesByLink {

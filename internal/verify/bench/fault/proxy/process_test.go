@@ -18,7 +18,7 @@ func TestMain(m *testing.M) {
 
 func TestProcessAppliesEachRuleToItsOwnLinks(t *testing.T) {
 	const delay = 100 * time.Millisecond
-	process := NewProcess(func(err error) { t.Error(err) })
+	process := NewProcess(0, func(err error) { t.Error(err) })
 	fixture := newFixtureWithProxy(t, process)
 	held, delayed, refused, other := fixture.openTunnel("held"), fixture.openTunnel("delayed"), fixture.openTunnel("refused"),
 		fixture.openTunnel("other")
@@ -62,7 +62,7 @@ func TestProcessAppliesEachRuleToItsOwnLinks(t *testing.T) {
 
 func TestProcessReportsExitedChild(t *testing.T) {
 	var failure error
-	process := NewProcess(func(err error) { failure = err })
+	process := NewProcess(0, func(err error) { failure = err })
 	conn := newFixtureWithProxy(t, process).openTunnel("client")
 	testutil.RequireNoError(t, process.child.Command.Process.Kill())
 	_, _ = io.ReadAll(conn) // It returns once the child has exited.

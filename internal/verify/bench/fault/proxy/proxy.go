@@ -1,7 +1,8 @@
 // Package proxy is an HTTP CONNECT proxy that holds, delays or refuses the traffic between named
 // endpoints. Each source has its own listener and each destination its own address, so the proxy
 // knows both ends of a connection without reading its TLS. It connects only to the loopback
-// addresses that were registered with [Proxy.AddDestination].
+// addresses that were registered with [Proxy.AddDestination]. It also delays all traffic between two zones, and serves
+// object stores under the same rules.
 package proxy
 
 import (
@@ -16,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
@@ -54,6 +56,13 @@ func (set *ruleSet) isRefused(source, destination string) bool {
 	return set.combineRules(source, destination).IsRefused || set.combineRules(destination, source).IsRefused
 }
 
+// Zones is the delay that applies without any rule. A rule's Delay is added to it.
+type Zones struct {
+	ZonesByEndpoint map[string]string
+	// OneWayDelay applies between two endpoints of different zones.
+	OneWayDelay time.Duration
+}
+
 // Proxy is safe for concurrent use.
 type Proxy struct {
 	ctx     context.Context
@@ -63,12 +72,17 @@ type Proxy struct {
 	mutex                 sync.Mutex // guards the fields below, and stores to ruleSet
 	urlsBySource          map[string]*url.URL
 	destinationsByAddress map[string]string
+	storesByBucket        map[string]objectstore.Store
 	tunnels               map[*tunnel]struct{}
+	zones                 Zones
 }
 
 // New returns a proxy with no endpoints. The caller must call Close.
 func New() *Proxy {
-	proxy := &Proxy{urlsBySource: map[string]*url.URL{}, destinationsByAddress: map[string]string{}, tunnels: map[*tunnel]struct{}{}}
+	proxy := &Proxy{
+		urlsBySource: map[string]*url.URL{}, destinationsByAddress: map[string]string{},
+		storesByBucket: map[string]objectstore.Store{}, tunnels: map[*tunnel]struct{}{},
+	}
 	proxy.ctx, proxy.cancel = context.WithCancel(context.Background())
 	proxy.ruleSet.Store(&ruleSet{replaced: make(chan struct{})})
 	return proxy
@@ -89,7 +103,11 @@ func (proxy *Proxy) AddSource(name string) (*url.URL, error) {
 		return nil, fmt.Errorf("listen for source %s: %w", name, err)
 	}
 	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		proxy.serveConnect(name, writer, request)
+		if request.Method == http.MethodConnect {
+			proxy.serveConnect(name, writer, request)
+		} else {
+			proxy.serveBucket(name, writer, request)
+		}
 	})}
 	context.AfterFunc(proxy.ctx, func() { _ = server.Close() })
 	go func() { _ = server.Serve(listener) }()
@@ -106,6 +124,24 @@ func (proxy *Proxy) AddDestination(name, address string) error {
 	defer proxy.mutex.Unlock()
 	proxy.destinationsByAddress[address] = name
 	return nil
+}
+
+// SetZones applies zones to all later bytes. The caller must not modify its map afterwards.
+func (proxy *Proxy) SetZones(zones Zones) {
+	proxy.mutex.Lock()
+	proxy.zones = zones
+	proxy.mutex.Unlock()
+	// A new rule set makes each link compute its delay again.
+	proxy.updateRules(func(rules []*Rule) []*Rule { return rules })
+}
+
+func (proxy *Proxy) getZoneDelay(sender, receiver string) time.Duration {
+	proxy.mutex.Lock()
+	defer proxy.mutex.Unlock()
+	if proxy.zones.ZonesByEndpoint[sender] == proxy.zones.ZonesByEndpoint[receiver] {
+		return 0
+	}
+	return proxy.zones.OneWayDelay
 }
 
 // AddRule applies rule to all later bytes, until removeRule is called.
@@ -132,40 +168,55 @@ func (proxy *Proxy) updateRules(update func([]*Rule) []*Rule) {
 	close(previous.replaced)
 }
 
-// waitUntilDeliverable waits while a rule holds sender's bytes to receiver, and returns their delay.
-func (proxy *Proxy) waitUntilDeliverable(ctx context.Context, sender, receiver string) (time.Duration, error) {
+// link is one direction between two endpoints. One goroutine uses it.
+type link struct {
+	proxy            *Proxy
+	sender, receiver string
+	// effect is the combination of the rules in set, with the zones' delay added.
+	set    *ruleSet
+	effect Rule
+}
+
+// waitUntilDeliverable waits while a rule holds the link's bytes, and returns their delay.
+func (link *link) waitUntilDeliverable(ctx context.Context) (time.Duration, error) {
 	for {
-		set := proxy.ruleSet.Load()
-		if rule := set.combineRules(sender, receiver); !rule.IsHeld {
-			return rule.Delay, ctx.Err()
+		if set := link.proxy.ruleSet.Load(); set != link.set {
+			link.set, link.effect = set, set.combineRules(link.sender, link.receiver)
+			link.effect.Delay += link.proxy.getZoneDelay(link.sender, link.receiver)
+		}
+		if !link.effect.IsHeld {
+			return link.effect.Delay, ctx.Err()
 		}
 		select {
-		case <-set.replaced:
+		case <-link.set.replaced:
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
 	}
 }
 
+// simulateDelivery returns when a message that sender sends now would reach receiver.
+func (proxy *Proxy) simulateDelivery(ctx context.Context, sender, receiver string) error {
+	delay, err := (&link{proxy: proxy, sender: sender, receiver: receiver}).waitUntilDeliverable(ctx)
+	if err == nil && delay > 0 {
+		err = transport.Sleep(ctx, delay)
+	}
+	return err
+}
+
 // simulateHandshake applies the rules to the SYN and the SYN-ACK of a new connection.
 func (proxy *Proxy) simulateHandshake(ctx context.Context, source, destination string) error {
-	for _, direction := range [][2]string{{source, destination}, {destination, source}} {
-		delay, err := proxy.waitUntilDeliverable(ctx, direction[0], direction[1])
-		if err == nil && delay > 0 {
-			err = transport.Sleep(ctx, delay)
-		}
-		if err != nil {
-			return err
-		}
+	if err := proxy.simulateDelivery(ctx, source, destination); err != nil {
+		return err
 	}
-	return nil
+	return proxy.simulateDelivery(ctx, destination, source)
 }
 
 func (proxy *Proxy) serveConnect(source string, writer http.ResponseWriter, request *http.Request) {
 	proxy.mutex.Lock()
 	destination, found := proxy.destinationsByAddress[request.Host]
 	proxy.mutex.Unlock()
-	if request.Method != http.MethodConnect || !found {
+	if !found {
 		http.Error(writer, fmt.Sprintf("request is %s %s, expected CONNECT to a registered destination", request.Method, request.Host),
 			http.StatusForbidden)
 		return

@@ -150,12 +150,12 @@ func TestRefusalDiscardsHeldBytes(t *testing.T) {
 	fixture.openTunnel("client")
 }
 
-// A delay applied to each chunk in turn would take 1,000 times the delay, and time the test out.
+// A delay applied to each chunk in turn would take at least 250 times the delay, and time the test out.
 func TestDelayAddsLatencyAndKeepsOrder(t *testing.T) {
 	const delay = time.Second
 	fixture := newFixture(t)
 	conn := fixture.openTunnel("client")
-	expected := make([]byte, 1000*chunkBytes)
+	expected := make([]byte, 250*chunkBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
 	removeRule := fixture.AddRule(Rule{Matches: matchSender("server"), Delay: delay})
 	startTime := time.Now()
@@ -189,4 +189,20 @@ func TestOnlyRegisteredLoopbackDestinationsAreReachable(t *testing.T) {
 		t.Fatal(err)
 	}
 	fixture.expectStatus(fixture.sendConnect("client", address), http.StatusOK)
+}
+
+func TestZoneDelayAppliesOnlyBetweenZonesAndAddsToRules(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	proxy := New()
+	t.Cleanup(proxy.Close)
+	proxy.SetZones(Zones{ZonesByEndpoint: map[string]string{"server": "a", "near": "a", "far": "b"}, OneWayDelay: delay})
+	proxy.AddRule(Rule{Matches: matchSender("server"), Delay: time.Second})
+	for endpoints, expected := range map[[2]string]time.Duration{
+		{"near", "server"}: 0, {"far", "server"}: delay, {"server", "near"}: time.Second, {"server", "far"}: time.Second + delay,
+	} {
+		direction := link{proxy: proxy, sender: endpoints[0], receiver: endpoints[1]}
+		if actual, err := direction.waitUntilDeliverable(t.Context()); actual != expected || err != nil {
+			t.Errorf("link %v has delay %v and error %v, expected %v", endpoints, actual, err, expected)
+		}
+	}
 }

@@ -189,10 +189,12 @@ type Trace struct {
 	// Encoded is the rotated and rounded sum, modulo 2^32: one coordinate for each parameter, and
 	// one for the patient count.
 	Encoded []uint32
-	// Noised is Encoded plus this client's noise.
+	// Noised is Encoded plus this client's noise and RoundingError. The survivors' Noised add up to the round's sum.
 	Noised []uint32
 	// Masked is the vector as uploaded: Noised, then the check coordinates, plus the masks.
 	Masked []uint32
+	// RoundingError is what rounding the masked coordinates to the upload's 16 or 24 bits added to them. It is zero for 32 bits.
+	RoundingError []uint32
 }
 
 // Parameters are the public constants of one attempt. The agent derives them itself, from the

@@ -22,3 +22,7 @@ func debitBalancesSIMD([]uint64, []uint8, *CostTable, []byte) int            { r
 func creditBalancesSIMD([]uint64, []uint8, []byte, []Credit) int             { return 0 }
 func listSetBitsSIMD([]uint16, []byte) bool                                  { return false }
 func decodeGapsSIMD([]uint32, []byte) (int, int)                             { return 0, 0 }
+func roundWordsSIMD(_, _ []uint32, _ int) int                                { return 0 }
+func packWordsSIMD([]byte, []uint32, int) int                                { return 0 }
+func unpackWordsSIMD([]uint32, []byte, int) int                              { return 0 }
+func addPackedSIMD(_, _ []byte, _ int) int                                   { return 0 }

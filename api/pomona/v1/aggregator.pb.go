@@ -469,6 +469,9 @@ type JoinResponse struct {
 	// assigned to another client.
 	AdmittedMask   []byte               `protobuf:"bytes,3,opt,name=admitted_mask,json=admittedMask,proto3" json:"admitted_mask,omitempty"`
 	UploadTimeLeft *durationpb.Duration `protobuf:"bytes,4,opt,name=upload_time_left,json=uploadTimeLeft,proto3" json:"upload_time_left,omitempty"`
+	// The number of high bits to which the caller may round each coordinate after
+	// masking it: 16, 24 or 32. Zero means 32.
+	UploadBitWidth uint32 `protobuf:"varint,5,opt,name=upload_bit_width,json=uploadBitWidth,proto3" json:"upload_bit_width,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -529,6 +532,13 @@ func (x *JoinResponse) GetUploadTimeLeft() *durationpb.Duration {
 		return x.UploadTimeLeft
 	}
 	return nil
+}
+
+func (x *JoinResponse) GetUploadBitWidth() uint32 {
+	if x != nil {
+		return x.UploadBitWidth
+	}
+	return 0
 }
 
 type GetClientKeysRequest struct {
@@ -634,15 +644,18 @@ func (x *GetClientKeysResponse) GetSignedKeys() [][]byte {
 //
 //	4 bytes   the header's length, little-endian
 //	n bytes   the serialized UploadHeader
-//	the rest  the sum of the contributors' masked vectors, as little-endian
-//	          32-bit words
+//	the rest  the sum of the contributors' masked vectors, little-endian: the
+//	          high bit_width bits of each coordinate, and then the four check
+//	          coordinates in 32 bits each
 //
 // The reply is a serialized UploadResponse, or a Connect error in JSON.
 type UploadHeader struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// A client may name only itself, and a relay only its hospital's clients.
-	Contributors  []*Contributor `protobuf:"bytes,2,rep,name=contributors,proto3" json:"contributors,omitempty"`
+	Contributors []*Contributor `protobuf:"bytes,2,rep,name=contributors,proto3" json:"contributors,omitempty"`
+	// The JoinResponse's upload_bit_width, or 32. Zero means 32.
+	BitWidth      uint32 `protobuf:"varint,3,opt,name=bit_width,json=bitWidth,proto3" json:"bit_width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +702,13 @@ func (x *UploadHeader) GetContributors() []*Contributor {
 		return x.Contributors
 	}
 	return nil
+}
+
+func (x *UploadHeader) GetBitWidth() uint32 {
+	if x != nil {
+		return x.BitWidth
+	}
+	return 0
 }
 
 type Contributor struct {
@@ -904,23 +924,25 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\n" +
 	"signed_key\x18\x04 \x01(\fR\tsignedKey\x12!\n" +
 	"\fpatient_list\x18\x05 \x01(\fR\vpatientList\x129\n" +
-	"\x19has_no_evaluation_patient\x18\x06 \x01(\bR\x16hasNoEvaluationPatient\"\xc2\x01\n" +
+	"\x19has_no_evaluation_patient\x18\x06 \x01(\bR\x16hasNoEvaluationPatient\"\xec\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x10needs_signed_key\x18\x01 \x01(\bR\x0eneedsSignedKey\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\fR\n" +
 	"assignment\x12#\n" +
 	"\radmitted_mask\x18\x03 \x01(\fR\fadmittedMask\x12C\n" +
-	"\x10upload_time_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x0euploadTimeLeft\"_\n" +
+	"\x10upload_time_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x0euploadTimeLeft\x12(\n" +
+	"\x10upload_bit_width\x18\x05 \x01(\rR\x0euploadBitWidth\"_\n" +
 	"\x14GetClientKeysRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x17\n" +
 	"\akey_ids\x18\x02 \x03(\fR\x06keyIds\"8\n" +
 	"\x15GetClientKeysResponse\x12\x1f\n" +
 	"\vsigned_keys\x18\x01 \x03(\fR\n" +
-	"signedKeys\"z\n" +
+	"signedKeys\"\x97\x01\n" +
 	"\fUploadHeader\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12:\n" +
-	"\fcontributors\x18\x02 \x03(\v2\x16.pomona.v1.ContributorR\fcontributors\"U\n" +
+	"\fcontributors\x18\x02 \x03(\v2\x16.pomona.v1.ContributorR\fcontributors\x12\x1b\n" +
+	"\tbit_width\x18\x03 \x01(\rR\bbitWidth\"U\n" +
 	"\vContributor\x12!\n" +
 	"\fclient_index\x18\x01 \x01(\rR\vclientIndex\x12#\n" +
 	"\rsealed_shares\x18\x02 \x01(\fR\fsealedShares\"\x92\x01\n" +

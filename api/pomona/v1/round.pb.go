@@ -590,7 +590,8 @@ func (*AbortAttemptResponse) Descriptor() ([]byte, []int) {
 // The ledger stores it without interpreting it, until the model is released.
 type SealedSum struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Little-endian 32-bit words.
+	// Laid out like the vector of an upload; see UploadHeader. Its length
+	// determines the bit width. An aggregator of version 3 receives 32 bits.
 	MaskedSum []byte `protobuf:"bytes,1,opt,name=masked_sum,json=maskedSum,proto3" json:"masked_sum,omitempty"`
 	// The context, roster and survivors.
 	UnmaskingRecord []byte            `protobuf:"bytes,2,opt,name=unmasking_record,json=unmaskingRecord,proto3" json:"unmasking_record,omitempty"`

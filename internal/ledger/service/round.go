@@ -23,6 +23,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 const (
@@ -270,9 +271,10 @@ func hashRoundRequest(request proto.Message, vectors ...*[]byte) []byte {
 // a commit is never refunded.
 func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttemptRequest) error {
 	parameterCount := study.GetMechanism(request.Attempt.GetRound()).ParameterCount
-	if length := len(request.SealedSum.GetMaskedSum()); length%4 != 0 || length <= 4*parameterCount {
+	_, err := study.parseMaskedSum(request.Attempt.GetRound(), request.SealedSum.GetMaskedSum())
+	if length := len(request.SealedSum.GetMaskedSum()); err != nil && (length%4 != 0 || length <= 4*parameterCount) {
 		return apierror.New(apierror.InvalidArgument,
-			"sealed_sum.masked_sum has %d bytes, expected 4-byte words and more of them than the round's %d parameters",
+			"sealed_sum.masked_sum has %d bytes, expected a rounded vector, or more 4-byte words than the round's %d parameters",
 			length, parameterCount)
 	}
 	for position, survivor := range request.Survivors {
@@ -285,6 +287,10 @@ func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttempt
 		checkLength("sealed_sum.packages", len(request.SealedSum.Packages), 1, maxPackageCount),
 		checkLength("survivors", len(request.Survivors), 1, int(request.RosterClientCount)),
 	)
+}
+
+func (study *studyDefinition) parseMaskedSum(round uint64, encoded []byte) (secagg.Vector, error) {
+	return secagg.ParseVector(encoded, study.GetMechanism(round).GetVectorLength()+secagg.CheckCoordinateCount)
 }
 
 // GetCommittedRound implements LedgerService.
@@ -312,6 +318,10 @@ func (service *Service) GetCommittedRound(
 		if err != nil {
 			return nil, err
 		}
+	}
+	// An aggregator of version 3 reads only whole words.
+	if sum, err := study.parseMaskedSum(request.Round, committed.SealedSum.MaskedSum); err == nil && isThirdVersionCaller(ctx) {
+		committed.SealedSum.MaskedSum = sum.Widen().Bytes
 	}
 	if result, err = service.getOutcome(ctx, study.group, decision.MakeAttemptSubject(committed.Attempt)); err != nil {
 		return nil, err

@@ -241,6 +241,23 @@ func (parameters Parameters) ComputeEffectiveNoiseMultiplier(honestSurvivorCount
 	return float64(parameters.Sigma) * math.Sqrt(float64(honestSurvivorCount)) / float64(parameters.Sensitivity), nil
 }
 
+// maxUploadRoundingShare bounds the variance that rounding an upload adds, relative to that of the privacy noise.
+const maxUploadRoundingShare = 0.002
+
+// SelectUploadBitWidth returns the smallest of 16, 24 and 32 to which a client can round its masked coordinates
+// while adding less than maxUploadRoundingShare. Each survivor adds one noise value and one rounding error to a
+// coordinate of the sum, so the share is the same for every number of survivors.
+func (parameters Parameters) SelectUploadBitWidth() int {
+	noiseVariance := float64(parameters.Sigma) * float64(parameters.Sigma)
+	for _, bitWidth := range [...]int{16, 24} {
+		// This is the variance of rounding a uniform integer to a multiple of unit, ties to even.
+		if unit := math.Ldexp(1, 32-bitWidth); (unit*unit+2)/12 < maxUploadRoundingShare*noiseVariance {
+			return bitWidth
+		}
+	}
+	return 32
+}
+
 // formatVersion changes whenever equal Parameters and seeds would encode differently.
 const formatVersion = 1
 

@@ -241,6 +241,10 @@ func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index
 	if err != nil {
 		return nil, err
 	}
+	bitWidth, err := secagg.ParseBitWidth("upload_bit_width", response.GetUploadBitWidth())
+	if err != nil {
+		return nil, err
+	}
 	admittedMask, err := roundwire.ParsePositionMask(response.GetAdmittedMask(), len(patients))
 	if err != nil {
 		return nil, err
@@ -255,7 +259,7 @@ func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index
 	if err := runGuard(ctx, Guard.CheckAdmission); err != nil {
 		return nil, err
 	}
-	return newUpdate(attempt, session, assignment, admitted, uploadDeadline)
+	return newUpdate(attempt, session, assignment, bitWidth, admitted, uploadDeadline)
 }
 
 // sortPatients returns a strictly ascending copy of patients.

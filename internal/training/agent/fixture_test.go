@@ -58,6 +58,7 @@ type fixture struct {
 	weights        []byte
 	announcement   *pomonav1.AttemptAnnouncement
 	uploadWindow   time.Duration
+	uploadBitWidth uint32
 	editRound      func(*secagg.Context, *secagg.RosterEntry)
 	editAssignment func(*secagg.Assignment)
 	editSignedKeys func([][]byte)
@@ -297,6 +298,7 @@ func (fixture *fixture) Join(ctx context.Context, request *pomonav1.JoinRequest)
 	return &pomonav1.JoinResponse{
 		Assignment:     assignment.EncodeBytes(),
 		AdmittedMask:   mask,
+		UploadBitWidth: fixture.uploadBitWidth,
 		UploadTimeLeft: durationpb.New(fixture.uploadWindow),
 	}, err
 }

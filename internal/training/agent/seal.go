@@ -3,21 +3,23 @@ package agent
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/privacy/noise"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // sealBlockLength is the number of coordinates that get their noise and masks, and are observed,
-// before the next ones are read. A block and its copies take 256 kB of the L2 cache.
+// before the next ones are read. A block and its copies take 320 kB of the L2 cache.
 const sealBlockLength = 16384
 
 // Trace holds copies of the vector, or of one block of it, at each step of Seal.
-// Only Masked has the check coordinates.
-type Trace struct{ Encoded, Noised, Masked []uint32 }
+// Only Masked has the check coordinates. Noised and Masked include RoundingError, so the survivors' Noised add up to the round's sum.
+type Trace struct{ Encoded, Noised, Masked, RoundingError []uint32 }
 
 // Observer receives consecutive blocks of the vector. block starts at coordinate offset, and is
 // valid only during the call.
@@ -28,9 +30,10 @@ var blockTracePool = sync.Pool{New: func() any { return new(Trace) }}
 
 func (trace *Trace) recordBlock(offset int, block Trace) {
 	if offset == 0 {
-		*trace = Trace{trace.Encoded[:0], trace.Noised[:0], trace.Masked[:0]}
+		*trace = Trace{trace.Encoded[:0], trace.Noised[:0], trace.Masked[:0], trace.RoundingError[:0]}
 	}
-	*trace = Trace{append(trace.Encoded, block.Encoded...), append(trace.Noised, block.Noised...), append(trace.Masked, block.Masked...)}
+	trace.Encoded, trace.Noised = append(trace.Encoded, block.Encoded...), append(trace.Noised, block.Noised...)
+	trace.Masked, trace.RoundingError = append(trace.Masked, block.Masked...), append(trace.RoundingError, block.RoundingError...)
 }
 
 // Seal waits for the deadline, and then encodes, adds noise and masks, at most once. trace may be nil.
@@ -101,7 +104,7 @@ func (update *Update) waitForDeadline(ctx context.Context) error {
 	return transport.Sleep(ctx, time.Until(update.schedule.deadline))
 }
 
-// maskSum overwrites vector with the masked, noised encoding of the accumulator.
+// maskSum overwrites vector with the rounded, masked, noised encoding of the accumulator.
 func (update *Update) maskSum(vector []uint32, observe Observer) (sealedShares []byte, err error) {
 	context := &update.assignment.Context
 	encodedLength := context.Parameters.GetVectorLength()
@@ -125,14 +128,16 @@ func (update *Update) maskSum(vector []uint32, observe Observer) (sealedShares [
 		if err := noise.AddGaussian(coordinates, context.Parameters.Sigma); err != nil {
 			return nil, err
 		}
-		if observe != nil {
-			trace.Noised = append(trace.Noised[:0], coordinates...)
+		if observe == nil {
+			masker.MaskBlock(block, update.bitWidth, nil)
+			continue
 		}
-		masker.MaskBlock(block)
-		if observe != nil {
-			trace.Masked = append(trace.Masked[:0], block...)
-			observe(offset, *trace)
-		}
+		trace.Noised = append(trace.Noised[:0], coordinates...)
+		trace.RoundingError = slices.Grow(trace.RoundingError[:0], len(coordinates))[:len(coordinates)]
+		masker.MaskBlock(block, update.bitWidth, trace.RoundingError)
+		kernel.AddVector(trace.Noised, trace.RoundingError)
+		trace.Masked = append(trace.Masked[:0], block...)
+		observe(offset, *trace)
 	}
 	return sealedShares, nil
 }

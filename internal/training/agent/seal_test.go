@@ -7,14 +7,15 @@ import (
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
-	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // The check coordinates end a block, span two, fill one alone, and follow other coordinates.
 func TestSealCoversEveryBlock(t *testing.T) {
-	for _, encodedLength := range []int{2*sealBlockLength - secagg.CheckCoordinateCount, 2*sealBlockLength - 1, 2 * sealBlockLength, 2*sealBlockLength + 1024} {
+	for caseIndex, encodedLength := range []int{2*sealBlockLength - secagg.CheckCoordinateCount, 2*sealBlockLength - 1, 2 * sealBlockLength, 2*sealBlockLength + 1024} {
 		fixture := newSizedFixture(t, 1, encodedLength-1)
+		bitWidth := []int{32, 16, 24, 16}[caseIndex]
+		fixture.uploadBitWidth = uint32(bitWidth)
 		update, err := fixture.joinAttempt(fixture.newAgent("a"), 2)
 		mustSucceed(t, err)
 		gradient := append(make([]float32, encodedLength-2), 1)
@@ -30,7 +31,7 @@ func TestSealCoversEveryBlock(t *testing.T) {
 		mustSucceed(t, err)
 		mustSucceed(t, upload.Send(t.Context()))
 		if len(trace.Masked) != encodedLength+secagg.CheckCoordinateCount ||
-			!bytes.HasSuffix((<-fixture.uploads).body, roundwire.EncodeWords(trace.Masked)) {
+			!bytes.HasSuffix((<-fixture.uploads).body, secagg.PackVector(slices.Clone(trace.Masked), bitWidth).Bytes) {
 			t.Errorf("encodedLength %d: the upload differs from the %d observed coordinates", encodedLength, len(trace.Masked))
 		}
 		if last := decodeTrace(t, update, &trace).Gradient[len(gradient)-1]; math.Abs(last-1) > 1e-4 {
@@ -39,7 +40,10 @@ func TestSealCoversEveryBlock(t *testing.T) {
 
 		noise, masks := make([]uint32, encodedLength), make([]uint32, encodedLength)
 		for index, noised := range trace.Noised {
-			noise[index], masks[index] = noised-trace.Encoded[index], trace.Masked[index]-noised
+			noise[index], masks[index] = noised-trace.RoundingError[index]-trace.Encoded[index], trace.Masked[index]-noised
+			if trace.Masked[index]<<bitWidth != 0 {
+				t.Fatalf("encodedLength %d: coordinate %d is %#x, expected only %d high bits", encodedLength, index, trace.Masked[index], bitWidth)
+			}
 		}
 		for name, addend := range map[string][]uint32{"noise": noise, "masks": masks} {
 			zeroCount := len(slices.DeleteFunc(slices.Clone(addend), func(value uint32) bool { return value != 0 }))

@@ -34,6 +34,8 @@ type Update struct {
 	assignment     *secagg.Assignment
 	hold           account.Hold
 	uploadDeadline time.Time
+	// bitWidth is the aggregator's choice. It needs no verification, because no width reveals more than a whole upload.
+	bitWidth int
 	// schedule does not change once a trainer or the caller has the update.
 	schedule schedule
 	// patients are those whom the trainer computes, and sampled is the part that enters the sum. All three lists ascend.
@@ -63,13 +65,14 @@ func newUpdate(
 	attempt *Attempt,
 	session *secagg.Session,
 	assignment *secagg.Assignment,
+	bitWidth int,
 	admitted []patient.Index,
 	uploadDeadline time.Time,
 ) (_ *Update, err error) {
 	if err := assignment.Context.Parameters.CheckCohortSize(len(admitted)); err != nil {
 		return nil, err
 	}
-	update := &Update{attempt: attempt, session: session, assignment: assignment, uploadDeadline: uploadDeadline}
+	update := &Update{attempt: attempt, session: session, assignment: assignment, bitWidth: bitWidth, uploadDeadline: uploadDeadline}
 	if update.hold, err = attempt.holdAllowance(assignment, admitted); err != nil {
 		return nil, err
 	}

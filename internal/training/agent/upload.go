@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/flight"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // ErrUploadUnconfirmed accompanies the error of an upload that may be in the aggregator's sum.
@@ -27,17 +28,20 @@ type Upload struct {
 	// mayBeInSum is set by a request that sent its whole body and got no error response.
 	mayBeInSum atomic.Bool
 
-	mutex  sync.RWMutex // guards vector; each Send holds it for reading
-	vector *[]uint32    // nil after Close
+	mutex  sync.RWMutex // guards the fields below; each Send holds it for reading
+	vector secagg.Vector
+	// buffer is the memory of vector, or nil after Close.
+	buffer *[]uint32
 }
 
-func newUpload(update *Update, vector *[]uint32, sealedShares []byte) *Upload {
+func newUpload(update *Update, buffer *[]uint32, sealedShares []byte) *Upload {
 	contributor := &pomonav1.Contributor{ClientIndex: update.assignment.ClientIndex, SealedShares: sealedShares}
 	return &Upload{
 		attempt:  update.attempt,
 		header:   &pomonav1.UploadHeader{Attempt: update.attempt.GetID(), Contributors: []*pomonav1.Contributor{contributor}},
 		sendTime: update.schedule.sendTime,
-		vector:   vector,
+		vector:   secagg.PackVector(*buffer, update.bitWidth),
+		buffer:   buffer,
 	}
 }
 
@@ -80,7 +84,7 @@ func (upload *Upload) Submit(ctx context.Context) (*Receipt, error) {
 func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt *Receipt, err error) {
 	upload.mutex.RLock()
 	defer upload.mutex.RUnlock()
-	if upload.vector == nil {
+	if upload.buffer == nil {
 		return nil, errors.New("the upload is closed")
 	}
 	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
@@ -117,7 +121,7 @@ func startRelayTimeout(ctx context.Context, uploadDeadline time.Time) (_ context
 }
 
 func (upload *Upload) sendRequest(ctx context.Context, server server, recordProgress func()) (*Receipt, error) {
-	request, err := roundwire.NewUploadRequest(ctx, server.address, upload.header, *upload.vector)
+	request, err := roundwire.NewUploadRequest(ctx, server.address, upload.header, upload.vector)
 	if err != nil {
 		return nil, err
 	}
@@ -157,10 +161,10 @@ func checkAccepted(acceptedIndexes []uint32, clientIndex uint32) error {
 func (upload *Upload) Close() {
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
-	if upload.vector != nil {
-		upload.attempt.getBuffers().returnVector(upload.vector)
+	if upload.buffer != nil {
+		upload.attempt.getBuffers().returnVector(upload.buffer)
 	}
-	upload.vector = nil
+	upload.vector, upload.buffer = secagg.Vector{}, nil
 }
 
 // Receipt shows that a relay has added a vector to a sum of its own. It does not retain the vector.

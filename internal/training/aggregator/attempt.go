@@ -97,6 +97,7 @@ type admission struct {
 	members        []*member
 	round          *secagg.Round
 	uploadDeadline time.Time
+	uploadBitWidth int
 	// allUploaded is closed by the upload that completes the roster.
 	allUploaded chan struct{}
 	// relayUploadLocks maps a relay's principal to its equivalent of member.uploadLock.

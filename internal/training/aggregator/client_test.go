@@ -13,6 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
+	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -76,6 +77,7 @@ type participation struct {
 	// joinAttempt sets the fields below.
 	response          *pomonav1.JoinResponse
 	assignment        *secagg.Assignment
+	bitWidth          int
 	admitted          []patient.Index
 	plaintext, masked []uint32
 	header            *pomonav1.UploadHeader
@@ -104,6 +106,9 @@ func (participation *participation) joinAttempt() (err error) {
 	if participation.assignment, err = secagg.ParseAssignment(participation.response.GetAssignment()); err != nil {
 		return err
 	}
+	if participation.bitWidth, err = secagg.ParseBitWidth("upload_bit_width", participation.response.GetUploadBitWidth()); err != nil {
+		return err
+	}
 	mask, err := roundwire.ParsePositionMask(participation.response.GetAdmittedMask(), len(client.patients))
 	if err != nil {
 		return err
@@ -124,7 +129,9 @@ func (participation *participation) joinAttempt() (err error) {
 	if err != nil {
 		return err
 	}
-	masker.MaskBlock(participation.masked)
+	roundingErrors := make([]uint32, len(participation.plaintext))
+	masker.MaskBlock(participation.masked, participation.bitWidth, roundingErrors)
+	kernel.AddVector(participation.plaintext, roundingErrors)
 	participation.header = &pomonav1.UploadHeader{
 		Attempt:      id,
 		Contributors: []*pomonav1.Contributor{{ClientIndex: participation.assignment.ClientIndex, SealedShares: sealedShares}},
@@ -160,13 +167,14 @@ func (participation *participation) sendUpload() (*pomonav1.UploadResponse, erro
 func (participation *participation) sendAlteredUpload(
 	header *pomonav1.UploadHeader, vector []uint32, continuation io.Reader,
 ) (*pomonav1.UploadResponse, error) {
-	request, err := roundwire.NewUploadRequest(participation.client.study.t.Context(), participation.address, header, vector)
+	packed := secagg.PackVector(slices.Clone(vector), participation.bitWidth)
+	request, err := roundwire.NewUploadRequest(participation.client.study.t.Context(), participation.address, header, packed)
 	if err != nil {
 		return nil, err
 	}
 	if continuation != nil {
 		body, _ := io.ReadAll(request.Body)
-		firstHalf := bytes.NewReader(body[:len(body)-len(vector)*roundwire.WordSize/2])
+		firstHalf := bytes.NewReader(body[:len(body)-len(packed.Bytes)/2])
 		request.Body, request.GetBody = io.NopCloser(io.MultiReader(firstHalf, continuation)), nil
 	}
 	return roundwire.SendUpload(participation.client.vectors, request)

@@ -8,6 +8,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -33,7 +34,7 @@ func (aggregator *aggregator) Join(ctx context.Context, request *pomonav1.JoinRe
 	if err != nil {
 		return nil, err
 	}
-	return admission.answerJoin(request), nil
+	return admission.answerJoin(ctx, request), nil
 }
 
 // JoinBatch implements pomonav1connect.JoinBatchServiceHandler. Each join gets the checks of Join,
@@ -73,7 +74,7 @@ func (aggregator *aggregator) JoinBatch(ctx context.Context, request *pomonav1.J
 		return nil, err
 	}
 	for _, position := range joinedPositions {
-		response.Results[position].Response = admission.answerJoin(joins[position].GetRequest())
+		response.Results[position].Response = admission.answerJoin(ctx, joins[position].GetRequest())
 	}
 	return response, nil
 }
@@ -140,13 +141,18 @@ func (aggregator *aggregator) addJoin(
 }
 
 // answerJoin returns the response to a request that addJoin has accepted.
-func (admission *admission) answerJoin(request *pomonav1.JoinRequest) *pomonav1.JoinResponse {
+func (admission *admission) answerJoin(ctx context.Context, request *pomonav1.JoinRequest) *pomonav1.JoinResponse {
 	clientIndex, _ := admission.roster.FindIndex(identity.KeyID(request.GetKeyId()))
-	return &pomonav1.JoinResponse{
+	response := &pomonav1.JoinResponse{
 		Assignment:     admission.round.EncodeAssignment(clientIndex),
 		AdmittedMask:   admission.members[clientIndex].patients.mask,
 		UploadTimeLeft: roundwire.ComputeTimeLeft(admission.uploadDeadline),
 	}
+	// A relay of version 3 would pass the width on to its clients, and then refuse their uploads.
+	if transport.GetCallerVersion(ctx) >= clusterversion.Fourth {
+		response.UploadBitWidth = uint32(admission.uploadBitWidth)
+	}
+	return response
 }
 
 // resolveClientKey returns client's verified key for epoch, or nil if the key is not cached and

@@ -61,7 +61,7 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 				fmt.Errorf("the weights had SHA-256 %x, expected %x of version %d", trainedHash, releasedHash, version))
 		}
 	}
-	maskedSum, err := roundwire.DecodeWords(committed.GetSealedSum().GetMaskedSum(), record.Context.GetMaskedLength())
+	maskedSum, err := secagg.ParseVector(committed.GetSealedSum().GetMaskedSum(), record.Context.GetMaskedLength())
 	if err != nil {
 		return fmt.Errorf("masked_sum of round %d: %w", id.GetRound(), err)
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -211,7 +212,7 @@ func testInvalidUploads(t *testing.T, cluster *testCluster) {
 	study := cluster.createStudy(t, "invalid-uploads", threeHospitals, smallParameterCount, nil)
 	joined := study.joinClients(study.waitForAttempt(nil), study.clients)
 	sender, other := joined[0], joined[1]
-	for _, length := range []int{0, len(sender.masked) - 1, len(sender.masked) + 1, 4 * largeParameterCount} {
+	for _, length := range []int{secagg.CheckCoordinateCount, len(sender.masked) - 1, len(sender.masked) + 1, 4 * largeParameterCount} {
 		_, err := sender.sendAlteredUpload(sender.header, make([]uint32, length), nil)
 		checkError(t, err, apierror.InvalidArgument, "a vector of 19 words")
 	}

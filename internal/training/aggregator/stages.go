@@ -178,7 +178,10 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 	}
 	runner.rosterCounts = countMembersByHospital(members)
 	attempt.log.logStage("join", "client_count", len(members), "trustee_count", len(round.GetContext().ListTrustees()))
-	return &admission{roster: roster, members: members, round: round, allUploaded: make(chan struct{})}, nil
+	return &admission{
+		roster: roster, members: members, round: round, uploadBitWidth: attempt.selectUploadBitWidth(round.GetContext()),
+		allUploaded: make(chan struct{}),
+	}, nil
 }
 
 // reservePatients has the ledger hold the round's cost on the named patients, and assigns each
@@ -276,7 +279,7 @@ func (runner *studyRunner) prepareRound(
 		Attempt:     attempt.id,
 		Certificate: closed.Record.BuildCertificate(prepared.signatures),
 		SealedSum: &pomonav1.SealedSum{
-			MaskedSum:       roundwire.EncodeWords(closed.MaskedSum),
+			MaskedSum:       closed.MaskedSum.Bytes,
 			UnmaskingRecord: closed.Record.EncodeBytes(),
 			Packages:        prepared.packages,
 		},

@@ -265,7 +265,7 @@ func (clients *trusteeClients) collectSignatures(
 // some threshold of them passes the check coordinates. It fails with secagg.ErrCheckFailed only if
 // no trustee's answer can change.
 func (clients *trusteeClients) unmaskSum(
-	ctx context.Context, committed *pomonav1.GetCommittedRoundResponse, record *secagg.Record, maskedSum []uint32,
+	ctx context.Context, committed *pomonav1.GetCommittedRoundResponse, record *secagg.Record, maskedSum secagg.Vector,
 ) ([]uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, trusteeCallTimeout)
 	defer cancel()

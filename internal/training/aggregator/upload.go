@@ -7,12 +7,21 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 func (aggregator *aggregator) serveUpload(writer http.ResponseWriter, request *http.Request) {
 	roundwire.ServeUpload(writer, request, aggregator.buffers, aggregator.authorizeUpload)
+}
+
+// selectUploadBitWidth leaves an evaluation's vectors whole. They are short, and its intervals assume exactly the privacy noise.
+func (attempt *attempt) selectUploadBitWidth(roundContext *secagg.Context) int {
+	if evaluation.IsEvaluationRound(attempt.definition.spec.StudySpec, roundContext.Round) {
+		return secagg.WholeBitWidth
+	}
+	return roundContext.Parameters.SelectUploadBitWidth()
 }
 
 // authorizeUpload implements roundwire.UploadAuthorizer.
@@ -31,8 +40,9 @@ func (aggregator *aggregator) authorizeUpload(sender identity.Principal, header 
 	}
 	target := &roundwire.UploadTarget{
 		WordCount: admission.round.GetContext().GetMaskedLength(),
+		BitWidth:  admission.uploadBitWidth,
 		Hospital:  sender.Hospital,
-		AddVector: func(vector []uint32) (*pomonav1.UploadResponse, error) {
+		AddVector: func(vector secagg.Vector) (*pomonav1.UploadResponse, error) {
 			return attempt.addUpload(contributions, vector)
 		},
 	}
@@ -78,7 +88,7 @@ func (admission *admission) authorizeContributors(
 }
 
 // addUpload adds a complete vector to the sum of an admitted attempt, or else changes nothing.
-func (attempt *attempt) addUpload(contributions []secagg.Contribution, vector []uint32) (*pomonav1.UploadResponse, error) {
+func (attempt *attempt) addUpload(contributions []secagg.Contribution, vector secagg.Vector) (*pomonav1.UploadResponse, error) {
 	select {
 	case <-attempt.ended:
 		return nil, attempt.endError

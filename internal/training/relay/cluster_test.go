@@ -16,6 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // shortUploadTimeout is for the tests that wait for a deadline.
@@ -56,14 +57,14 @@ func (cluster *testCluster) newHTTPClient(t *testing.T, principal string, peerRo
 	return httpClient
 }
 
-// countVectors returns how many whole vectors the relays of hospital 0 have sent and received so far.
+// countVectors returns how many vectors the relays of hospital 0 have sent and received so far.
 func (cluster *testCluster) countVectors(t *testing.T) (uploadCount, modelCount int) {
 	httpClient := cluster.newHTTPClient(t, "hospital/hospital-0/staff", identity.RoleRelay)
 	for _, relay := range cluster.Relays[:2] {
 		response, err := pomonav1connect.NewRelayServiceClient(httpClient, transport.FormatURL(relay.Address)).ProbeRelay(t.Context(),
 			&pomonav1.ProbeRelayRequest{})
 		mustSucceed(t, err)
-		uploadCount += int(response.GetUploadBytes()) / (parameterCount * roundwire.WordSize)
+		uploadCount += int(response.GetUploadBytes()) / secagg.ComputeVectorSize(parameterCount, 16)
 		modelCount += int(response.GetModelBytes()) / (parameterCount * roundwire.WordSize)
 	}
 	return uploadCount, modelCount
@@ -251,7 +252,7 @@ func (cluster *testCluster) testRefusals(t *testing.T) {
 			nil).NewVectorClient(transport.Peer{Role: peerRole})
 		defer httpClient.CloseIdleConnections()
 		request, err := roundwire.NewUploadRequest(study.ctx, address, &pomonav1.UploadHeader{Attempt: id, Contributors: contributors},
-			study.clients[0].trace.Masked)
+			secagg.PackVector(study.clients[0].trace.Masked, secagg.WholeBitWidth))
 		mustSucceed(t, err)
 		_, err = roundwire.SendUpload(httpClient, request)
 		return err

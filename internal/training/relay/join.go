@@ -34,9 +34,9 @@ type joinBatch struct {
 
 // member is a client to which the relay has passed an admission.
 type member struct {
-	clientIndex                 uint32
-	wordCount, sealedSharesSize int
-	uploadLock                  chan struct{}
+	clientIndex                           uint32
+	wordCount, bitWidth, sealedSharesSize int
+	uploadLock                            chan struct{}
 	// sum is nil until it holds the client's vector.
 	sum *sum
 }
@@ -120,6 +120,10 @@ func (attempt *attempt) addMember(name string, response *pomonav1.JoinResponse, 
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, "the aggregator's %v", err)
 	}
+	bitWidth, err := secagg.ParseBitWidth("upload_bit_width", response.GetUploadBitWidth())
+	if err != nil {
+		return nil, apierror.New(apierror.Unavailable, "the aggregator's %v", err)
+	}
 	uploadDeadline := replyTime.Add(response.GetUploadTimeLeft().AsDuration())
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
@@ -127,6 +131,7 @@ func (attempt *attempt) addMember(name string, response *pomonav1.JoinResponse, 
 		attempt.membersByName[name] = &member{
 			clientIndex:      assignment.ClientIndex,
 			wordCount:        assignment.Context.GetMaskedLength(),
+			bitWidth:         bitWidth,
 			sealedSharesSize: assignment.GetSealedSharesSize(),
 			uploadLock:       make(chan struct{}, 1),
 		}

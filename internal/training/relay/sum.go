@@ -12,10 +12,10 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 const (
@@ -43,10 +43,11 @@ type sum struct {
 	id uint64
 	// openTime and lastVectorTime are when the first and the latest vector arrived.
 	openTime, lastVectorTime time.Time
-	// vector is the sum of exactly the contributors' vectors. Both are nil once done is closed.
-	vector       []uint32
+	// vector is the sum of exactly the contributors' vectors. Both are empty once done is closed.
+	vector       secagg.Vector
 	contributors []*pomonav1.Contributor
-	shareBytes   int
+	// wholeBytes is the size of vector in 32 bits, which counts against the memory limit because any upload may widen it.
+	shareBytes, wholeBytes int
 	// done is closed once acceptedIndexes or err is set.
 	done            chan struct{}
 	acceptedIndexes []uint32
@@ -206,8 +207,9 @@ func (relay *relay) authorizeUpload(sender identity.Principal, header *pomonav1.
 	}
 	return &roundwire.UploadTarget{
 		WordCount: member.wordCount,
+		BitWidth:  member.bitWidth,
 		Lock:      member.uploadLock,
-		AddVector: func(vector []uint32) (*pomonav1.UploadResponse, error) {
+		AddVector: func(vector secagg.Vector) (*pomonav1.UploadResponse, error) {
 			return attempt.addVector(member, contributor.GetSealedShares(), vector)
 		},
 	}, nil
@@ -215,7 +217,7 @@ func (relay *relay) authorizeUpload(sender identity.Principal, header *pomonav1.
 
 // addVector adds a member's first complete vector to the open sum. A later one is discarded, and
 // gets the same sum's receipt.
-func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []uint32) (*pomonav1.UploadResponse, error) {
+func (attempt *attempt) addVector(member *member, sealedShares []byte, vector secagg.Vector) (*pomonav1.UploadResponse, error) {
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
 	now := time.Now()
@@ -226,7 +228,8 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 			// The relay's deadline is later than the aggregator's, by the transit time of the admission.
 			return nil, apierror.New(apierror.Stale, "uploads have closed for %s", roundwire.FormatAttemptID(attempt.id))
 		case open == nil:
-			if err := attempt.study.relay.reserveSumMemory(len(vector)*roundwire.WordSize + len(sealedShares)); err != nil {
+			wholeBytes := vector.GetLength() * roundwire.WordSize
+			if err := attempt.study.relay.reserveSumMemory(wholeBytes + len(sealedShares)); err != nil {
 				return nil, err
 			}
 			if attempt.flushTimer == nil {
@@ -234,19 +237,20 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector []
 			}
 			// Clients fetch the model while they join, so it is rarely needed once one has trained.
 			attempt.model.freeFile()
-			open = &sum{id: rand.Uint64(), openTime: now, vector: slices.Clone(vector), done: make(chan struct{})}
+			vector.Bytes = slices.Clone(vector.Bytes)
+			open = &sum{id: rand.Uint64(), openTime: now, vector: vector, wholeBytes: wholeBytes, done: make(chan struct{})}
 			attempt.openSum, attempt.sumsByID[open.id] = open, open
 		case open.shareBytes >= maxShareBytes:
 			return nil, apierror.New(apierror.Overloaded, "the relay's sum has %d bytes of shares, expected less than %d",
 				open.shareBytes, maxShareBytes)
-		case len(vector) != len(open.vector):
+		case vector.GetLength() != open.vector.GetLength():
 			return nil, apierror.New(apierror.Unavailable, "the client's assignment has %d words, expected the %d of the other clients",
-				len(vector), len(open.vector))
+				vector.GetLength(), open.vector.GetLength())
 		default:
 			if err := attempt.study.relay.reserveSumMemory(len(sealedShares)); err != nil {
 				return nil, err
 			}
-			kernel.AddVector(open.vector, vector)
+			open.vector.AddVector(vector)
 		}
 		open.contributors = append(open.contributors, &pomonav1.Contributor{ClientIndex: member.clientIndex, SealedShares: sealedShares})
 		open.shareBytes += len(sealedShares)
@@ -363,8 +367,8 @@ func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
 
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
-	relay.sumMemory.Release(int64(len(closed.vector)*roundwire.WordSize + closed.shareBytes))
-	closed.vector, closed.contributors = nil, nil
+	relay.sumMemory.Release(int64(closed.wholeBytes + closed.shareBytes))
+	closed.vector, closed.contributors = secagg.Vector{}, nil
 	closed.acceptedIndexes, closed.err = response.GetAcceptedClientIndexes(), err
 	close(closed.done)
 	attempt.isForwarding = false

@@ -13,6 +13,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -53,7 +54,7 @@ func TestSumsAreBoundedAndFreed(t *testing.T) {
 		}
 		checkUpload := func(description string, target *attempt, isAccepted bool) {
 			sender := &member{}
-			_, err := target.addVector(sender, make([]byte, shareBytes), make([]uint32, wordCount))
+			_, err := target.addVector(sender, make([]byte, shareBytes), secagg.PackVector(make([]uint32, wordCount), secagg.WholeBitWidth))
 			if (sender.sum != nil) != isAccepted || (apierror.GetReason(err) == apierror.Overloaded) == isAccepted {
 				t.Errorf("%s has error %v, expected isAccepted to be %t", description, err, isAccepted)
 			}
@@ -112,7 +113,7 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 				senders.Go(func() {
 					time.Sleep(time.Duration(index) * testCase.uploadInterval)
 					sender := &member{}
-					response := testutil.Must(current.addVector(sender, nil, []uint32{1}))
+					response := testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth)))
 					fallbackTime := time.Now().Add(response.GetReceipt().GetFallbackTimeLeft().AsDuration())
 					<-sender.sum.done
 					if timeLeft := deadline.Sub(fallbackTime); time.Now().After(fallbackTime) || timeLeft != testCase.expectedFallbackTimeLeft {
@@ -150,7 +151,7 @@ func TestClientsFallBackEarlyOnceSumsFail(t *testing.T) {
 				current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
 				current.missingCount, current.uploadDeadline, current.uploadWindow = 1, time.Now().Add(uploadWindow), uploadWindow
 				sender := &member{}
-				if testutil.Must(current.addVector(sender, nil, []uint32{1})).GetReceipt().GetFallbackTimeLeft().AsDuration() == uploadWindow {
+				if testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth))).GetReceipt().GetFallbackTimeLeft().AsDuration() == uploadWindow {
 					missCount++
 				}
 				<-sender.sum.done
@@ -196,7 +197,7 @@ func TestSumGetsTheLinkAgainAfterAFailedFallback(t *testing.T) {
 				var response *pomonav1.UploadResponse
 				for clientIndex := range uint32(3) {
 					sender = &member{clientIndex: clientIndex}
-					response = testutil.Must(current.addVector(sender, nil, []uint32{1}))
+					response = testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth)))
 				}
 				if response.GetReceipt().GetFallbackTimeLeft().AsDuration() < uploadWindow {
 					fallbackRounds = append(fallbackRounds, round)
@@ -240,7 +241,7 @@ func TestLateVectorJoinsTheLastSumOnASlowLink(t *testing.T) {
 			for _, uploadTimeLeft := range []time.Duration{6 * time.Second, secondUploadTimeLeft} {
 				time.Sleep(time.Until(current.uploadDeadline) - uploadTimeLeft)
 				sender = &member{}
-				testutil.Must(current.addVector(sender, nil, []uint32{1}))
+				testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth)))
 			}
 			<-sender.sum.done
 			timeLeft = time.Until(current.uploadDeadline)

@@ -1,6 +1,7 @@
 package roundwire
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -36,14 +38,15 @@ const (
 
 // UploadTarget is the sum that an authorized upload goes to.
 type UploadTarget struct {
-	WordCount int
+	// WordCount is the number of coordinates. A sender has rounded them to BitWidth, or not at all.
+	WordCount, BitWidth int
 	// Hospital has a share of the buffers. It is empty at a relay, which has only one.
 	Hospital string
 	// Lock has capacity 1, and holds a value while the vector is being read. With one for each sender
 	// and attempt, a sender holds one buffer however many connections it opens.
 	Lock chan struct{}
 	// AddVector receives the complete vector, and must not retain it.
-	AddVector func(vector []uint32) (*pomonav1.UploadResponse, error)
+	AddVector func(vector secagg.Vector) (*pomonav1.UploadResponse, error)
 }
 
 // UploadAuthorizer decides on an upload before its vector is read.
@@ -99,10 +102,16 @@ func receiveUpload(
 	if err != nil {
 		return nil, err
 	}
-	if expectedLength := int64(headerSize + target.WordCount*WordSize); request.ContentLength != expectedLength {
+	bitWidth := cmp.Or(int(header.GetBitWidth()), secagg.WholeBitWidth)
+	if bitWidth != target.BitWidth && bitWidth != secagg.WholeBitWidth {
+		return nil, apierror.New(apierror.InvalidArgument, "bit_width is %d, expected upload_bit_width %d or %d",
+			header.GetBitWidth(), target.BitWidth, secagg.WholeBitWidth)
+	}
+	vectorSize := secagg.ComputeVectorSize(target.WordCount, bitWidth)
+	if expectedLength := int64(headerSize + vectorSize); request.ContentLength != expectedLength {
 		return nil, apierror.New(
-			apierror.InvalidArgument, "Content-Length is %d, expected %d: a header of %d bytes and a vector of %d words",
-			request.ContentLength, expectedLength, headerSize, target.WordCount,
+			apierror.InvalidArgument, "Content-Length is %d, expected %d: a header of %d bytes and a vector of %d words at bit_width %d",
+			request.ContentLength, expectedLength, headerSize, target.WordCount, bitWidth,
 		)
 	}
 
@@ -114,15 +123,16 @@ func receiveUpload(
 		return nil, ctx.Err()
 	}
 	shares := buffers.listOwnerShares(target.Hospital, header.GetAttempt().GetStudy())
-	buffer, err := buffers.acquireBuffer(ctx, target.WordCount, shares...)
+	buffer, err := buffers.acquireBuffer(ctx, (vectorSize+WordSize-1)/WordSize, shares...)
 	if err != nil {
 		return nil, err
 	}
 	defer buffers.releaseBuffer(buffer, shares...)
-	if err := ReadWords(body, *buffer); err != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	vector := secagg.Vector{BitWidth: bitWidth, Bytes: kernel.ViewBytes(*buffer)[:vectorSize]}
+	if byteCount, err := io.ReadFull(body, vector.Bytes); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "vector ends after %d of %d bytes: %v", byteCount, vectorSize, err)
 	}
-	return target.AddVector(*buffer)
+	return target.AddVector(vector)
 }
 
 // WriteBody answers a model download or an upload with body.

@@ -9,6 +9,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 func TestUploadHoldsItsOwnersSharesUntilItEnds(t *testing.T) {
@@ -27,7 +28,7 @@ func TestUploadHoldsItsOwnersSharesUntilItEnds(t *testing.T) {
 	authorizeUpload := func(identity.Principal, *pomonav1.UploadHeader) (*UploadTarget, error) {
 		return &UploadTarget{
 			WordCount: 2, Hospital: "north", Lock: make(chan struct{}, 1),
-			AddVector: func([]uint32) (*pomonav1.UploadResponse, error) {
+			AddVector: func(secagg.Vector) (*pomonav1.UploadResponse, error) {
 				checkShares(true)
 				return &pomonav1.UploadResponse{Added: true}, nil
 			},
@@ -47,7 +48,7 @@ func TestUploadHoldsItsOwnersSharesUntilItEnds(t *testing.T) {
 	defer client.CloseIdleConnections()
 
 	header := &pomonav1.UploadHeader{Attempt: &pomonav1.AttemptID{Study: "sepsis"}}
-	request, err := NewUploadRequest(t.Context(), server.GetAddress(), header, []uint32{1, 2})
+	request, err := NewUploadRequest(t.Context(), server.GetAddress(), header, secagg.PackVector([]uint32{1, 2}, secagg.WholeBitWidth))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,11 +18,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/net/transport/transporttest"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func TestUploadBodyHasDocumentedLayout(t *testing.T) {
 	header := &pomonav1.UploadHeader{Attempt: &pomonav1.AttemptID{Round: 7}}
-	request, err := NewUploadRequest(t.Context(), "127.0.0.1:1", header, []uint32{0x04030201, 0xfffffffe})
+	request, err := NewUploadRequest(t.Context(), "127.0.0.1:1", header, secagg.PackVector([]uint32{0x04030201, 0xfffffffe}, secagg.WholeBitWidth))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,15 +41,14 @@ func TestUploadBodyHasDocumentedLayout(t *testing.T) {
 	if err != nil || size != 8 || !proto.Equal(decoded, header) {
 		t.Fatalf("header is %v of %d bytes with error %v, expected %v of 8 bytes", decoded, size, err, header)
 	}
-	words := make([]uint32, 2)
-	if err := ReadWords(reader, words); err != nil || !slices.Equal(words, []uint32{0x04030201, 0xfffffffe}) {
-		t.Errorf("words are %x with error %v", words, err)
-	}
 	if _, _, err := readUploadHeader(bytes.NewReader(expected), 3); err == nil {
 		t.Error("a header of 4 bytes passed a limit of 3")
 	}
-	if err := ReadWords(bytes.NewReader(expected[:7]), words); err == nil {
-		t.Error("7 bytes filled 2 words")
+
+	request = testutil.Must(NewUploadRequest(t.Context(), "127.0.0.1:1", header, secagg.PackVector([]uint32{0x04030000, 0xfffe0000, 1, 2, 3, 4}, 16)))
+	expected = []byte{6, 0, 0, 0, 0x0a, 2, 0x10, 7, 0x18, 16, 3, 4, 0xfe, 0xff, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0, 4, 0, 0, 0}
+	if encoded, _ := io.ReadAll(request.Body); !bytes.Equal(encoded, expected) {
+		t.Errorf("body in 16 bits is %x, expected %x", encoded, expected)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 const (
@@ -61,24 +62,27 @@ func readHeaderMessage(body io.Reader, length uint32) (*pomonav1.UploadHeader, i
 	return header, headerLengthSize + len(encoded), nil
 }
 
-// NewUploadRequest returns the request that uploads vector to the server at host:port. vector must
+// NewUploadRequest returns the request that uploads vector to the server at host:port, with its own bit_width. vector must
 // not change until the transport has closed the request's body.
-func NewUploadRequest(ctx context.Context, address string, header *pomonav1.UploadHeader, vector []uint32) (*http.Request, error) {
+func NewUploadRequest(ctx context.Context, address string, header *pomonav1.UploadHeader, vector secagg.Vector) (*http.Request, error) {
+	header = &pomonav1.UploadHeader{Attempt: header.GetAttempt(), Contributors: header.GetContributors()}
+	if vector.BitWidth != secagg.WholeBitWidth {
+		header.BitWidth = uint32(vector.BitWidth)
+	}
 	encodedHeader, err := EncodeUploadHeader(header)
 	if err != nil {
 		return nil, err
 	}
-	encodedVector := EncodeWords(vector)
 	openBody := func() io.ReadCloser {
 		// Unlike io.MultiReader, one read spans both parts, and draining it allocates no buffer.
-		return io.NopCloser(&net.Buffers{encodedHeader, encodedVector})
+		return io.NopCloser(&net.Buffers{encodedHeader, vector.Bytes})
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, transport.FormatURL(address)+uploadPath, openBody())
 	if err != nil {
 		return nil, err
 	}
 	request.GetBody = func() (io.ReadCloser, error) { return openBody(), nil }
-	request.ContentLength = int64(len(encodedHeader) + len(encodedVector))
+	request.ContentLength = int64(len(encodedHeader) + len(vector.Bytes))
 	request.Header.Set("Content-Type", ContentType)
 	return request, nil
 }

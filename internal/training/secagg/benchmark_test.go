@@ -61,7 +61,10 @@ func BenchmarkRound(b *testing.B) {
 			runStep("prepare", func() error { _, err := fixture.trustees[0].Prepare(request, context.Study); return err })
 			runStep("reveal", func() error { _, err := fixture.trustees[0].Reveal(revealRequest, commit); return err })
 			runStep("reconstruct", func() error { secagg.ReconstructSeeds(shares, []int{1, 2}); return nil })
-			runStep("unmask/length=100001", func() error { _, err := secagg.Unmask(&longRecord, longSum, shares); return err })
+			runStep("unmask/length=100001", func() error {
+				_, err := secagg.Unmask(&longRecord, secagg.PackVector(longSum, secagg.WholeBitWidth), shares)
+				return err
+			})
 		})
 	}
 }

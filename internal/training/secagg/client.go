@@ -177,10 +177,20 @@ type Masker struct {
 	offset, checkStart int
 }
 
-// MaskBlock masks the next len(block) coordinates in place. It sets the check coordinates among them.
-func (masker *Masker) MaskBlock(block []uint32) {
-	clear(block[min(max(masker.checkStart-masker.offset, 0), len(block)):])
+// MaskBlock masks the next len(block) coordinates in place, and sets the check coordinates among them. It then rounds
+// the others to their high bitWidth bits. Unless roundingErrors is nil, it has an element for each of those, which
+// receives what the rounding added.
+//
+// The rounding reads only masked values, so the result is a function of the unrounded upload and reveals no more.
+func (masker *Masker) MaskBlock(block []uint32, bitWidth int, roundingErrors []uint32) {
+	checkStart := min(max(masker.checkStart-masker.offset, 0), len(block))
+	clear(block[checkStart:])
 	kernel.AddMasks(block, masker.offset, masker.addedSeeds)
 	kernel.SubtractMasks(block, masker.offset, masker.subtractedSeeds)
 	masker.offset += len(block)
+	if bitWidth == WholeBitWidth {
+		clear(roundingErrors)
+	} else {
+		kernel.RoundWords(block[:checkStart], roundingErrors, WholeBitWidth-bitWidth)
+	}
 }

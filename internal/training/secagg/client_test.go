@@ -22,9 +22,9 @@ func TestMasksAppliedInBlocksCancel(t *testing.T) {
 		kernel.AddVector(attempt.ExpectedSum, vector)
 		vector = append(vector, slices.Repeat([]uint32{7}, secagg.CheckCoordinateCount)...)
 		for block := range slices.Chunk(vector, blockLength) {
-			masker.MaskBlock(block)
+			masker.MaskBlock(block, secagg.WholeBitWidth, nil)
 		}
-		_, err = attempt.AddUpload([]secagg.Contribution{{SealedShares: sealedShares}}, vector)
+		_, err = attempt.AddUpload([]secagg.Contribution{{SealedShares: sealedShares}}, secagg.PackVector(vector, secagg.WholeBitWidth))
 		testutil.RequireNoError(t, err)
 		closed := attempt.FinishUploads(t, 0)
 		requireSum(t, closed, fixture.revealShares(t, attempt, closed), attempt.ExpectedSum)

@@ -181,7 +181,7 @@ func TestSumIsExactWithDropoutAtEveryStage(t *testing.T) {
 				}
 			}
 			if relayed != nil {
-				_, err := attempt.AddUpload(relayed, relayedSum)
+				_, err := attempt.AddUpload(relayed, secagg.PackVector(relayedSum, secagg.WholeBitWidth))
 				testutil.RequireNoError(t, err)
 			}
 			honestCount := -slices.Max(append(slices.Collect(maps.Values(survivorCounts)), 0))
@@ -197,7 +197,7 @@ func TestSumIsExactWithDropoutAtEveryStage(t *testing.T) {
 				t.Fatalf("HonestSurvivorCount is %d, expected %d and at least h", closed.HonestSurvivorCount, honestCount)
 			}
 			for _, contribution := range lateUploads {
-				if _, err := attempt.AddUpload([]secagg.Contribution{contribution}, relayedSum); !errors.Is(err, secagg.ErrRoundClosed) {
+				if _, err := attempt.AddUpload([]secagg.Contribution{contribution}, secagg.PackVector(relayedSum, secagg.WholeBitWidth)); !errors.Is(err, secagg.ErrRoundClosed) {
 					t.Fatalf("late upload: error %v, expected ErrRoundClosed", err)
 				}
 			}
@@ -267,7 +267,7 @@ func TestTwoThousandClientsSumExtremeValues(t *testing.T) {
 				assignment := attempt.GetAssignment(clientIndex)
 				attempt.Members[clientIndex].Client.AddPublicPairSecrets(assignment.Neighbors)
 				contribution, masked := attempt.MaskVector(t, clientIndex, assignment, vector)
-				if _, err := attempt.AddUpload([]secagg.Contribution{contribution}, masked); err != nil {
+				if _, err := attempt.AddUpload([]secagg.Contribution{contribution}, secagg.PackVector(masked, secagg.WholeBitWidth)); err != nil {
 					t.Error(err)
 				}
 				// The sizes at degree 32 follow from these: 96 bytes for each further neighbor.
@@ -301,7 +301,7 @@ func TestUnmaskSurvivesWrongShares(t *testing.T) {
 	if _, err := secagg.Unmask(closed.Record, closed.MaskedSum, shares); !errors.Is(err, secagg.ErrTooFewShares) {
 		t.Errorf("2 shares of the right size: error %v, expected ErrTooFewShares", err)
 	}
-	_, err := secagg.Unmask(closed.Record, closed.MaskedSum[1:], shares)
+	_, err := secagg.Unmask(closed.Record, secagg.Vector{BitWidth: secagg.WholeBitWidth, Bytes: closed.MaskedSum.Bytes[4:]}, shares)
 	requireErrorText(t, err, "maskedSum has length 12, expected 13")
 }
 
@@ -310,7 +310,7 @@ func TestUnmaskDetectsVectorAddedTwice(t *testing.T) {
 	attempt := fixture.startAttempt(t, 9)
 	contribution, masked := attempt.MaskVector(t, 0, attempt.GetAssignment(0), attempt.GenerateVector(0))
 	kernel.AddVector(masked, masked)
-	_, err := attempt.AddUpload([]secagg.Contribution{contribution}, masked)
+	_, err := attempt.AddUpload([]secagg.Contribution{contribution}, secagg.PackVector(masked, secagg.WholeBitWidth))
 	testutil.RequireNoError(t, err)
 	closed := attempt.FinishUploads(t, 0)
 	if _, err := secagg.Unmask(
@@ -325,7 +325,7 @@ func TestUploadIsAddedWholeOrNotAtAll(t *testing.T) {
 	attempt := fixture.startAttempt(t, 5)
 	first, firstMasked := attempt.MaskVector(t, 0, attempt.GetAssignment(0), attempt.ExpectedSum)
 	second, secondMasked := attempt.MaskVector(t, 1, attempt.GetAssignment(1), attempt.ExpectedSum)
-	if acceptedCount, err := attempt.AddUpload([]secagg.Contribution{first}, firstMasked); err != nil || acceptedCount != 1 {
+	if acceptedCount, err := attempt.AddUpload([]secagg.Contribution{first}, secagg.PackVector(firstMasked, secagg.WholeBitWidth)); err != nil || acceptedCount != 1 {
 		t.Fatalf("acceptedCount %d, error %v; expected 1", acceptedCount, err)
 	}
 	for expectedText, contributions := range map[string][]secagg.Contribution{
@@ -336,17 +336,17 @@ func TestUploadIsAddedWholeOrNotAtAll(t *testing.T) {
 		"has 447 bytes, expected 448": {{ClientIndex: 1, SealedShares: second.SealedShares[1:]}},
 		"accepted clients [0]":        {second, first},
 	} {
-		_, err := attempt.AddUpload(contributions, secondMasked)
+		_, err := attempt.AddUpload(contributions, secagg.PackVector(secondMasked, secagg.WholeBitWidth))
 		requireErrorText(t, err, expectedText)
 	}
-	_, err := attempt.AddUpload([]secagg.Contribution{second}, secondMasked[1:])
+	_, err := attempt.AddUpload([]secagg.Contribution{second}, secagg.PackVector(secondMasked[1:], secagg.WholeBitWidth))
 	requireErrorText(t, err, "length 8, expected 9")
-	_, err = attempt.AddUpload([]secagg.Contribution{second}, secondMasked)
+	_, err = attempt.AddUpload([]secagg.Contribution{second}, secagg.PackVector(secondMasked, secagg.WholeBitWidth))
 	testutil.RequireNoError(t, err)
 
 	closed := attempt.FinishUploads(t, 0, 1)
 	var overlap *secagg.OverlapError
-	if _, err := attempt.AddUpload([]secagg.Contribution{first}, firstMasked); !errors.As(err, &overlap) ||
+	if _, err := attempt.AddUpload([]secagg.Contribution{first}, secagg.PackVector(firstMasked, secagg.WholeBitWidth)); !errors.As(err, &overlap) ||
 		!slices.Equal(overlap.AcceptedIndexes, []int{0}) {
 		t.Errorf("resend after Close: error %v, expected an overlap with client 0", err)
 	}

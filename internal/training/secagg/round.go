@@ -10,7 +10,6 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/kernel"
 )
 
 // MaxSealedSharesSize bounds the sealed shares of one client, in bytes.
@@ -46,9 +45,9 @@ type Round struct {
 	encodedContext []byte
 
 	// mutex guards the fields below, which are immutable once isClosed is set.
-	// maskedSum is the sum of exactly the clients that have sealedShares.
+	// maskedSum is the sum of exactly the clients that have sealedShares. It is unset before the first upload.
 	mutex         sync.Mutex
-	maskedSum     []uint32
+	maskedSum     Vector
 	sealedShares  [][]byte
 	acceptedCount int
 	isClosed      bool
@@ -77,7 +76,6 @@ func NewRound(committee *Committee, context Context, roster *Roster) (*Round, er
 		roster:         roster,
 		neighbors:      buildGraph(roster, context.Parameters.MinHonestSurvivors),
 		trustees:       context.ListTrustees(),
-		maskedSum:      make([]uint32, context.GetMaskedLength()),
 		sealedShares:   make([][]byte, roster.GetClientCount()),
 	}, nil
 }
@@ -113,7 +111,7 @@ func (round *Round) EncodeAssignment(clientIndex int) []byte {
 // an *OverlapError if a contributor is already in the sum, even after Close, and
 // otherwise with ErrRoundClosed after Close. It retains each SealedShares slice,
 // but not vector.
-func (round *Round) AddUpload(contributions []Contribution, vector []uint32) (acceptedCount int, err error) {
+func (round *Round) AddUpload(contributions []Contribution, vector Vector) (acceptedCount int, err error) {
 	if err := round.validateUpload(contributions, vector); err != nil {
 		return 0, err
 	}
@@ -131,7 +129,11 @@ func (round *Round) AddUpload(contributions []Contribution, vector []uint32) (ac
 	if round.isClosed {
 		return round.acceptedCount, ErrRoundClosed
 	}
-	kernel.AddVector(round.maskedSum, vector)
+	if round.acceptedCount == 0 {
+		round.maskedSum = Vector{vector.BitWidth, slices.Clone(vector.Bytes)}
+	} else {
+		round.maskedSum.AddVector(vector)
+	}
 	for _, contribution := range contributions {
 		round.sealedShares[contribution.ClientIndex] = contribution.SealedShares
 	}
@@ -139,9 +141,9 @@ func (round *Round) AddUpload(contributions []Contribution, vector []uint32) (ac
 	return round.acceptedCount, nil
 }
 
-func (round *Round) validateUpload(contributions []Contribution, vector []uint32) error {
-	if len(vector) != round.context.GetMaskedLength() {
-		return fmt.Errorf("upload vector has length %d, expected %d", len(vector), round.context.GetMaskedLength())
+func (round *Round) validateUpload(contributions []Contribution, vector Vector) error {
+	if err := vector.checkLength("upload vector", round.context.GetMaskedLength()); err != nil {
+		return err
 	}
 	if len(contributions) == 0 {
 		return errors.New("upload has 0 contributors, expected at least 1")
@@ -166,7 +168,7 @@ type ClosedRound struct {
 	Record *Record
 	// Digest is Record.ComputeDigest().
 	Digest    Hash
-	MaskedSum []uint32
+	MaskedSum Vector
 	// HonestSurvivorCount is h', the survivors outside the largest surviving hospital.
 	HonestSurvivorCount int
 

@@ -166,7 +166,7 @@ func TestTrusteeNamesClientWithDifferentView(t *testing.T) {
 		assignment := attempt.GetAssignment(clientIndex)
 		edit(attempt, assignment)
 		contribution, masked := attempt.MaskVector(t, clientIndex, assignment, attempt.GenerateVector(clientIndex))
-		_, err := attempt.AddUpload([]secagg.Contribution{contribution}, masked)
+		_, err := attempt.AddUpload([]secagg.Contribution{contribution}, secagg.PackVector(masked, secagg.WholeBitWidth))
 		testutil.RequireNoError(t, err)
 		response, err := fixture.sendPrepare(t, attempt, 0, attempt.FinishUploads(t, clientIndex).BuildPrepareRequest(0))
 		if err != nil || !slices.Equal(response.GetBadShareIndexes(), []uint32{clientIndex}) || response.GetSignature() != nil ||

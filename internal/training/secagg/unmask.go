@@ -23,15 +23,15 @@ var (
 // minRangeLength amortizes the key schedule that each range repeats for each seed.
 const minRangeLength = 16384
 
-// Unmask returns the sum of the survivors' vectors, without check coordinates.
+// Unmask returns the sum of the survivors' vectors and of their rounding errors, without check coordinates.
 // shares maps a trustee index to what it revealed. No argument is modified.
 //
 // Each subset of threshold trustees is tried on the check coordinates alone, so
 // wrong shares cost no pass over the vector.
-func Unmask(record *Record, maskedSum []uint32, shares map[int][]byte) ([]uint32, error) {
+func Unmask(record *Record, maskedSum Vector, shares map[int][]byte) ([]uint32, error) {
 	context := &record.Context
-	if len(maskedSum) != context.GetMaskedLength() {
-		return nil, fmt.Errorf("maskedSum has length %d, expected %d", len(maskedSum), context.GetMaskedLength())
+	if err := maskedSum.checkLength("maskedSum", context.GetMaskedLength()); err != nil {
+		return nil, err
 	}
 	shareSize := record.seedCounts.getShareSize()
 	candidates := slices.DeleteFunc(context.ListTrustees(), func(trusteeIndex int) bool { return len(shares[trusteeIndex]) != shareSize })
@@ -41,22 +41,28 @@ func Unmask(record *Record, maskedSum []uint32, shares map[int][]byte) ([]uint32
 			candidates, shareSize, threshold, ErrTooFewShares)
 	}
 
-	vectorLength := context.Parameters.GetVectorLength()
+	vectorLength, byteWidth := context.Parameters.GetVectorLength(), maskedSum.BitWidth/8
+	packedCoordinates, packedCheck := maskedSum.splitBytes()
 	for subset := range enumerateSubsets(candidates, threshold) {
 		seeds := reconstructSeeds(shares, subset)
 		removeMasks := func(vector []uint32, offset int) {
 			kernel.SubtractMasks(vector, offset, seeds[:int(record.seedCounts.added)*seedSize])
 			kernel.AddMasks(vector, offset, seeds[int(record.seedCounts.added)*seedSize:])
 		}
-		checkCoordinates := [CheckCoordinateCount]uint32(maskedSum[vectorLength:])
+		var checkCoordinates [CheckCoordinateCount]uint32
+		kernel.UnpackWords(checkCoordinates[:], packedCheck, wordSize)
 		if removeMasks(checkCoordinates[:], vectorLength); checkCoordinates != [CheckCoordinateCount]uint32{} {
 			continue
 		}
-		sum := slices.Clone(maskedSum[:vectorLength])
+		sum := make([]uint32, vectorLength)
 		rangeLength := max(minRangeLength, (vectorLength/runtime.GOMAXPROCS(0)/kernel.MaskAlignment+1)*kernel.MaskAlignment)
 		var workers sync.WaitGroup
 		for offset := 0; offset < vectorLength; offset += rangeLength {
-			workers.Go(func() { removeMasks(sum[offset:min(offset+rangeLength, vectorLength)], offset) })
+			workers.Go(func() {
+				end := min(offset+rangeLength, vectorLength)
+				kernel.UnpackWords(sum[offset:end], packedCoordinates[offset*byteWidth:end*byteWidth], byteWidth)
+				removeMasks(sum[offset:end], offset)
+			})
 		}
 		workers.Wait()
 		return sum, nil

@@ -104,7 +104,7 @@ var defects = []defect{
 	}, []check{benchmarkRun}},
 	{"upload_added_twice", "training/secagg/round.go", []string{
 		"if acceptedIndexes != nil {",
-		"if acceptedIndexes != nil {\nif !round.isClosed { kernel.AddVector(round.maskedSum, vector) }",
+		"if acceptedIndexes != nil {\nif !round.isClosed { round.maskedSum.AddVector(vector) }",
 	}, []check{benchmarkRun}},
 	{"earlier_attempt_not_aborted", "ledger/state/decision/open.go", []string{
 		`group.abortUndecidedAttempt(study, stateAborted, "a newer attempt was opened")`, "",

@@ -129,7 +129,7 @@ func (attempt *Attempt) MaskVector(
 	masked := slices.Concat(vector, slices.Repeat([]uint32{7}, secagg.CheckCoordinateCount))
 	masker, sealedShares, err := attempt.Sessions[clientIndex].StartMasking(assignment)
 	testutil.RequireNoError(t, err)
-	masker.MaskBlock(masked)
+	masker.MaskBlock(masked, secagg.WholeBitWidth, nil)
 	return secagg.Contribution{ClientIndex: clientIndex, SealedShares: sealedShares}, masked
 }
 
@@ -147,7 +147,7 @@ func (attempt *Attempt) GenerateVector(clientIndex int) []uint32 {
 func (attempt *Attempt) UploadVector(t testutil.T, clientIndex int, vector []uint32) {
 	t.Helper()
 	contribution, masked := attempt.MaskVector(t, clientIndex, attempt.GetAssignment(clientIndex), vector)
-	_, err := attempt.AddUpload([]secagg.Contribution{contribution}, masked)
+	_, err := attempt.AddUpload([]secagg.Contribution{contribution}, secagg.PackVector(masked, secagg.WholeBitWidth))
 	testutil.RequireNoError(t, err)
 	for index, value := range vector {
 		attempt.ExpectedSum[index] += value
@@ -196,7 +196,7 @@ func (attempt *Attempt) ReplayUploads(t testutil.T, contributions []secagg.Contr
 	t.Helper()
 	round, err := secagg.NewRound(attempt.committee, *attempt.GetContext(), attempt.Roster)
 	testutil.RequireNoError(t, err)
-	_, err = round.AddUpload(contributions, make([]uint32, round.GetContext().GetMaskedLength()))
+	_, err = round.AddUpload(contributions, secagg.PackVector(make([]uint32, round.GetContext().GetMaskedLength()), secagg.WholeBitWidth))
 	testutil.RequireNoError(t, err)
 	closed, err := round.Close()
 	testutil.RequireNoError(t, err)

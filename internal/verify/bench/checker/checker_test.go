@@ -127,6 +127,7 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 		{checker.CheckCharge, "was charged rho", func(f fixture) { f.client.Hospital = 0 }},
 		{checker.CheckCharge, "no survivor outside", func(f fixture) { f.visitVectors(func(client *history.Client) { client.Hospital = 0 }) }},
 		{checker.CheckCharge, "times the variance of sigma", func(f fixture) { f.client.NoiseSquaredNorm /= 2 }},
+		{checker.CheckSum, "rounding the upload", func(f fixture) { f.client.RoundingSquaredNorm = f.client.NoiseSquaredNorm / 100 }},
 		{checker.CheckCharge, "the clients added", func(f fixture) { f.visitVectors(func(client *history.Client) { client.NoiseSquaredNorm *= 0.93 }) }},
 		{checker.CheckCharge, "the pooled noise", func(f fixture) { f.visitVectors(func(client *history.Client) { client.NoiseSquaredNorm *= 0.965 }) }},
 		{checker.CheckCharge, "encoded a vector of norm", func(f fixture) { f.client.EncodedSquaredNorm *= 1.001 }},

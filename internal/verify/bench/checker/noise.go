@@ -11,6 +11,9 @@ import (
 // makes fewer than 1e8 tests.
 const tailExponent = 30
 
+// maxRoundingShare is the documented bound on the variance that rounding an upload adds, relative to the privacy noise.
+const maxRoundingShare = 0.002
+
 // maxPatientNorm is the norm of (gradient, count coordinate) for one patient, in clip norms. It is
 // what the encoding scales to G.
 var maxPatientNorm = math.Sqrt(1 + 1.0/64)
@@ -51,6 +54,13 @@ func (checker modelChecker) checkVectors(attempt *history.Attempt) {
 		if !noise.hasUnitVariance() {
 			checker.addAttemptViolation(CheckCharge, attempt.ID, "client %d/%d added %.4f times the variance of sigma %d",
 				client.Hospital, client.Index, noise.getVariance(), client.Sigma)
+		}
+		// An error that is uniform within half a unit has a square of at most three times its variance, so the squares
+		// vary less than those of normal values.
+		rounding := squareSum{client.RoundingSquaredNorm / (maxRoundingShare * float64(client.Sigma) * float64(client.Sigma)), length}
+		if _, high := rounding.getBounds(); rounding.sum > high {
+			checker.addAttemptViolation(CheckSum, attempt.ID, "rounding the upload of client %d/%d added %.4f times the variance of sigma %d",
+				client.Hospital, client.Index, rounding.getVariance()*maxRoundingShare, client.Sigma)
 		}
 		// The sensitivity rests on the scale G, so a client must not have used a larger one.
 		maxNorm := math.Sqrt(client.InputSquaredNorm)*float64(attempt.Parameters.Scale)/maxPatientNorm*(1+1e-9) + math.Sqrt(length)/2

@@ -161,7 +161,7 @@ func (checker modelChecker) checkSurvivors(attempt *history.Attempt) {
 }
 
 // checkDistance checks that the decoded sum is the noiseless sum plus independent noise of every
-// survivor's sigma. checkCharge has related that noise to the charge.
+// survivor's sigma and its rounding error. checkCharge has related that noise to the charge, and checkVectors bounds that error.
 func (checker modelChecker) checkDistance(attempt *history.Attempt, decoded []float64) {
 	var noiseless [workload.SignalCoordinateCount]float64
 	for positions := range patient.IterateBatches(attempt.Contributed) {
@@ -172,7 +172,7 @@ func (checker modelChecker) checkDistance(attempt *history.Attempt, decoded []fl
 	var variance, survivorCount float64
 	for index := range attempt.Clients {
 		if client := &attempt.Clients[index]; client.IsSurvivor {
-			variance += float64(client.Sigma) * float64(client.Sigma)
+			variance += float64(client.Sigma)*float64(client.Sigma) + client.RoundingSquaredNorm/float64(checker.getVectorLength())
 			survivorCount++
 		}
 	}

@@ -3,6 +3,7 @@ package generator
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
@@ -11,8 +12,6 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
-	"github.com/pomona-consortium/pomona/internal/training/roundwire"
-	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 )
 
@@ -42,7 +41,12 @@ func (transport *tracingTransport) scheduleReplay(trace *requestTrace, request *
 	generator, round := transport.generator, trace.round
 	keptBytes := request.ContentLength
 	if isUpload(request) && generator.replayBytes.Load() > maxReplayBytes {
-		keptBytes -= int64(roundwire.WordSize * (round.ParameterCount + 1 + secagg.CheckCoordinateCount))
+		var headerLength [4]byte
+		if _, err := io.ReadFull(request.Body, headerLength[:]); err != nil {
+			return err
+		}
+		request.Body = readCloser{io.MultiReader(bytes.NewReader(headerLength[:]), request.Body), request.Body}
+		keptBytes = int64(len(headerLength)) + int64(binary.LittleEndian.Uint32(headerLength[:]))
 	}
 	kept := make([]byte, keptBytes)
 	if _, err := io.ReadFull(request.Body, kept); err != nil {

@@ -44,6 +44,9 @@ func (round *round) sealUpdate(
 func measureBlock(record *history.Client, offset int, block client.Trace) {
 	encoded, noised := block.Encoded, block.Noised
 	record.EncodedSquaredNorm += kernel.SumSquaredDifferences(encoded, nil)
+	record.RoundingSquaredNorm += kernel.SumSquaredDifferences(block.RoundingError, nil)
+	// What remains of noised - encoded is then the privacy noise alone.
+	kernel.AddVector(encoded, block.RoundingError)
 	record.NoiseSquaredNorm += kernel.SumSquaredDifferences(noised, encoded)
 	record.UnmaskedCount += uint32(kernel.CountEqual(block.Masked[:len(noised)], noised))
 	for index := range min(history.NoiseSignCount-offset, len(noised)) {

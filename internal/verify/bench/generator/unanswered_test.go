@@ -9,6 +9,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -34,7 +35,7 @@ func TestUploadIsUnansweredOnlyIfSentWhole(t *testing.T) {
 		trace := &requestTrace{}
 		ctx := context.WithValue(t.Context(), requestTraceKey{}, trace)
 		header := &pomonav1.UploadHeader{Attempt: &pomonav1.AttemptID{}, Contributors: []*pomonav1.Contributor{{}}}
-		request := testutil.Must(roundwire.NewUploadRequest(ctx, "aggregator.invalid:1", header, make([]uint32, 100)))
+		request := testutil.Must(roundwire.NewUploadRequest(ctx, "aggregator.invalid:1", header, secagg.PackVector(make([]uint32, 100), secagg.WholeBitWidth)))
 		if _, err := (&tracingTransport{&Generator{}, next}).RoundTrip(request); err == nil { //nolint:bodyclose // There is no response.
 			t.Fatal("RoundTrip succeeded, expected the transport's error")
 		}

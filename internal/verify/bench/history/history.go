@@ -201,8 +201,8 @@ type Client struct {
 	Sigma uint32
 	// InputSquaredNorm is of the gradient sum and count coordinate, in squared clip norms.
 	// EncodedSquaredNorm is of the integers that they were encoded to, and NoiseSquaredNorm is of
-	// the integers then added.
-	InputSquaredNorm, EncodedSquaredNorm, NoiseSquaredNorm float64
+	// the integers then added. RoundingSquaredNorm is of those that rounding the upload added.
+	InputSquaredNorm, EncodedSquaredNorm, NoiseSquaredNorm, RoundingSquaredNorm float64
 	// NoiseSigns has a 1 bit for each negative noise value.
 	NoiseSigns [NoiseSignCount / 64]uint64
 	// UnmaskedCount is the number of coordinates that masking left unchanged.

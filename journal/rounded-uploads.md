@@ -1,0 +1,67 @@
+# Uploads in 16 bits
+
+## Problem
+
+A round of `consortium.json` uploaded 61 vectors of 4 MB, and stored their masked sum on five replicas. [Tuning the transfers](vector-transfers.md) had
+ended at a flat profile: their cost is proportional to their bytes. But σ is about 2²² in that workload, so 16 of a coordinate's 32 bits are far below the noise.
+
+## Design
+
+A client encodes, noises and masks as before, and then rounds each masked word y to a multiple of 2^d, ties to even. It uploads the high 32 − d bits.
+Sums of such words have zero low bits, so relays and the aggregator add them exactly at that width. The aggregator appends the zeros and removes the full masks:
+
+    Σ round(yᵢ) − masks = Σ (updateᵢ + noiseᵢ) + Σ eᵢ,   where eᵢ = round(yᵢ) − yᵢ
+
+There is one rounding for each client, and every later step is exact. So the sum does not depend on which relay added what, or on whether an upload fell back to the aggregator.
+
+## Why secrecy and the accounting are unchanged
+
+Let V be everything that some coalition sees in the protocol with whole uploads: the words yᵢ that reach it, the context, the sealed shares and the revealed seeds. Let V′ be the same with rounded uploads.
+
+1. **V′ is a function of V.** Rounding is deterministic, and its inputs are yᵢ and the public width. Every other message of a client is computed as before, and none depends on the width.
+   A relay's rounded sum is a function of its clients' whole uploads rather than of its whole sum. The threat model already lets the aggregator see every single upload, since clients may bypass their relay.
+2. **So is every output.** The unmasked sum above is computed from the rounded uploads and the revealed seeds, which are the same seeds as before. The model and the noise check follow from that sum.
+3. **V reveals only one noised sum,** by the existing argument, and that sum is differentially private at the charged cost. Post-processing preserves both statements.
+   The rounding errors are not independent of the uploads, and need not be: the proof never treats them as noise. No parameter of the mechanism (G, Δ, σ, h) changes, and neither does a cost.
+4. **A dishonest aggregator gains nothing from choosing the width,** even a different one for each client. It could have asked for 32 bits and rounded them itself. A session still masks once, and its retries send the same bytes.
+   That is why the width is not in the context, and why neither agents nor trustees verify it. The aggregator can damage accuracy with too narrow a width, but it can already release any weights.
+5. **The check coordinates are not rounded,** so a wrong seed still passes with probability 2⁻¹²⁸.
+6. **The rounding's duration does not depend on the data.** It has no branch, and reads only masked words.
+
+The order matters. Rounding the noised update before masking would also be post-processing of one client's vector, but not of the sum. The analysis adds up the noise of h clients, and a client's own noise covers only 1/h of the variance.
+Rounding each client's vector would need a new bound for the sum of rounded Gaussians, and masks of a smaller modulus, which an agent of version 3 cannot compute.
+
+`TestRoundedUploadIsFunctionOfWholeUpload` checks step 1 on the one function that rounds, `Masker.MaskBlock`.
+
+Researchers must not learn the roster's size from the lattice on which a sum lies, which is why the decoder adds dither. Rounding adds no coarser lattice: the masks are removed at full width, so the low bits of the result are those of a uniform mask.
+
+## Accuracy
+
+The self mask makes yᵢ uniform, so eᵢ has mean 0 and variance (4^d + 2)/12, whatever the update is. Self masks are independent, so the errors are too.
+Each survivor adds that variance and σ². **Their ratio is the same for any number of survivors,** including the fewest that a round accepts. So the width depends on σ alone: 16 bits from σ = 423,034, and 24 from 1,653.
+
+The range of the sum reserves 8 standard deviations of noise. With 0.2% more variance that is 7.992, and the bound on a coordinate's wrapping rises from 2.5 × 10⁻¹⁴ to 2.7 × 10⁻¹⁴.
+
+**Ties must go to even.** The first design added half a unit and truncated. That has a mean error of 1/2, which looks negligible. But it is the same in every coordinate, and the inverse Hadamard transform
+gathers a constant vector into a few coordinates. By calculation, with 2,000 clients, 1M parameters and σ at the threshold of 24 bits, one parameter would be off by about 9 standard deviations of its noise in every round.
+
+Evaluation rounds keep 32 bits. Their vectors are short, so there is nothing to gain, and their intervals then stay exact.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The width in the context | Agents and trustees of version 3 could not parse it. It would protect nothing, by step 4. |
+| The aggregator rounds a whole upload itself, so that the sum stays narrow | Secrecy holds. But the client would not know its own rounding error, so it could no longer verify `sum_sha256`, and the benchmark's check 7 would not be exact. A sum with a whole upload stays 32 bits wide instead. |
+| Receivers always keep a 32-bit sum | Simpler, but each addition would move 10 MB instead of 6, and the sum would need another pass before it is sent. |
+| Widths between the multiples of 8 | The consortium's σ would allow 13 or 14 bits. That would save under a fifth of the remaining bytes, and need bit-level packing in every addition. Not built. |
+| A new field for the stored sum's width | Not needed: the length and the study's parameter count determine it. So no command or record of the ledger changed. |
+
+## Mixed versions
+
+The aggregator announces the width in `JoinResponse`. An agent of version 3 ignores the field, and an aggregator of version 3 leaves it zero, which means 32.
+A relay of version 3 would pass the field on and then refuse the shorter body, so the aggregator omits it for such a caller. An aggregator of version 3 may take over a
+committed round, so the ledger widens the stored sum for it.
+
+`Trace.Noised` now includes the rounding error, and `Trace.Masked` is still what is uploaded. So a program that adds up the survivors' `Noised` still gets the hash that the ledger records.
+The benchmark subtracts the new `Trace.RoundingError` before it tests the noise, and bounds that error separately. Its expected sum involves no mask and none of the code that packs, adds or unmasks.

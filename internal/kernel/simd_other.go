@@ -26,3 +26,4 @@ func roundWordsSIMD(_, _ []uint32, _ int) int                                { r
 func packWordsSIMD([]byte, []uint32, int) int                                { return 0 }
 func unpackWordsSIMD([]uint32, []byte, int) int                              { return 0 }
 func addPackedSIMD(_, _ []byte, _ int) int                                   { return 0 }
+func addPackedLevelsSIMD(*FloatBlock, []byte, int, float32) int              { return 0 }

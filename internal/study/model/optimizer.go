@@ -87,23 +87,31 @@ func validateDecay(field string, value float64) error {
 // The round is already charged when this runs, so a value that overflows
 // float32 saturates instead of failing the round.
 func (optimizer Optimizer) ApplyUpdate(model *Model, encodedState []byte, sum quantization.Sum) (*Model, []byte, error) {
-	if err := optimizer.Validate(); err != nil {
-		return nil, nil, err
-	}
-	if len(sum.Gradient) != len(model.weights) {
-		return nil, nil, fmt.Errorf("gradient length is %d, expected parameter_count %d", len(sum.Gradient), len(model.weights))
-	}
-	state, err := optimizer.decodeState(encodedState, len(model.weights))
+	weights, state, err := optimizer.computeUpdate(model, encodedState, sum)
 	if err != nil {
 		return nil, nil, err
 	}
+	return model.replaceWeights(weights), state.encode(), nil
+}
+
+func (optimizer Optimizer) computeUpdate(model *Model, encodedState []byte, sum quantization.Sum) ([]float32, optimizerState, error) {
+	if err := optimizer.Validate(); err != nil {
+		return nil, optimizerState{}, err
+	}
+	if len(sum.Gradient) != len(model.weights) {
+		return nil, optimizerState{}, fmt.Errorf("gradient length is %d, expected parameter_count %d", len(sum.Gradient), len(model.weights))
+	}
+	state, err := optimizer.decodeState(encodedState, len(model.weights))
+	if err != nil {
+		return nil, optimizerState{}, err
+	}
 	divisor := optimizer.computeDivisor(sum)
 	if !(divisor <= math.MaxFloat64) {
-		return nil, nil, fmt.Errorf("divisor is %v, expected a finite value", divisor)
+		return nil, optimizerState{}, fmt.Errorf("divisor is %v, expected a finite value", divisor)
 	}
 	for index, value := range sum.Gradient {
 		if !(math.Abs(value) <= math.MaxFloat32) {
-			return nil, nil, fmt.Errorf("gradient is %v at index %d, expected a value in the range of float32", value, index)
+			return nil, optimizerState{}, fmt.Errorf("gradient is %v at index %d, expected a value in the range of float32", value, index)
 		}
 	}
 
@@ -114,7 +122,7 @@ func (optimizer Optimizer) ApplyUpdate(model *Model, encodedState []byte, sum qu
 	} else {
 		optimizer.stepSGD(weights, model.weights, state, sum.Gradient, divisor)
 	}
-	return model.replaceWeights(weights), state.encode(), nil
+	return weights, state, nil
 }
 
 // computeDivisor floors the noised count at its own standard deviation. A count
@@ -144,8 +152,7 @@ func (optimizer Optimizer) stepSGD(nextWeights, weights []float32, state optimiz
 func (optimizer Optimizer) stepAdam(nextWeights, weights []float32, state optimizerState, gradientSum []float64, divisor float64) {
 	firstMoments, secondMoments := state.moments[:len(weights)], state.moments[len(weights):]
 	beta1, beta2 := optimizer.Beta1, optimizer.Beta2
-	stepSize := optimizer.LearningRate / (1 - computePower(beta1, state.stepCount))
-	secondCorrection := 1 - computePower(beta2, state.stepCount)
+	stepSize, secondCorrection := optimizer.computeAdamCorrections(state.stepCount)
 	for index, weight := range weights {
 		gradient := gradientSum[index] / divisor
 		first := float64(beta1*float64(firstMoments[index])) + float64((1-beta1)*gradient)
@@ -154,6 +161,11 @@ func (optimizer Optimizer) stepAdam(nextWeights, weights []float32, state optimi
 		step := stepSize * first / (math.Sqrt(second/secondCorrection) + optimizer.Epsilon)
 		nextWeights[index] = saturateToFloat32(float64(weight) - step)
 	}
+}
+
+// computeAdamCorrections returns the factors that remove the moments' bias toward their initial zeros.
+func (optimizer Optimizer) computeAdamCorrections(stepCount uint64) (stepSize, secondCorrection float64) {
+	return optimizer.LearningRate / (1 - computePower(optimizer.Beta1, stepCount)), 1 - computePower(optimizer.Beta2, stepCount)
 }
 
 // computePower returns base^exponent by repeated squaring. Unlike math.Pow, it

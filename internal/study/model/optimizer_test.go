@@ -126,7 +126,7 @@ func TestApplyUpdateNamesInvalidInput(t *testing.T) {
 
 func buildCorruptAdamStates() map[string][]byte {
 	return map[string][]byte{
-		"format version is 2":       {2},
+		"format version is 3":       {3},
 		"size is 14 bytes":          optimizerState{Adam, 1, []float32{0}}.encode(),
 		"algorithm is 1":            optimizerState{SGD, 1, []float32{0, 0}}.encode(),
 		"cannot be incremented":     optimizerState{Adam, math.MaxUint64, []float32{0, 0}}.encode(),

@@ -981,8 +981,14 @@ func (x *GetCommittedRoundResponse) GetChargedCount() uint64 {
 type ReleaseModelRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// A safetensors file.
-	Weights        []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	// A safetensors file, unless step is set.
+	Weights []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	// The step from the latest version, whose file has base_sha256, to the file
+	// that has weights_sha256. internal/study/model documents its layout. At most
+	// 15 releases in a row can have one. Needs cluster version 4.
+	Step           []byte `protobuf:"bytes,8,opt,name=step,proto3" json:"step,omitempty"`
+	BaseSha256     []byte `protobuf:"bytes,9,opt,name=base_sha256,json=baseSha256,proto3" json:"base_sha256,omitempty"`
+	WeightsSha256  []byte `protobuf:"bytes,10,opt,name=weights_sha256,json=weightsSha256,proto3" json:"weights_sha256,omitempty"`
 	OptimizerState []byte `protobuf:"bytes,3,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
 	// See ModelVersion.
 	SumSha256 []byte `protobuf:"bytes,4,opt,name=sum_sha256,json=sumSha256,proto3" json:"sum_sha256,omitempty"`
@@ -1043,6 +1049,27 @@ func (x *ReleaseModelRequest) GetAttempt() *AttemptID {
 func (x *ReleaseModelRequest) GetWeights() []byte {
 	if x != nil {
 		return x.Weights
+	}
+	return nil
+}
+
+func (x *ReleaseModelRequest) GetStep() []byte {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *ReleaseModelRequest) GetBaseSha256() []byte {
+	if x != nil {
+		return x.BaseSha256
+	}
+	return nil
+}
+
+func (x *ReleaseModelRequest) GetWeightsSha256() []byte {
+	if x != nil {
+		return x.WeightsSha256
 	}
 	return nil
 }
@@ -1314,10 +1341,15 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\vcertificate\x18\x02 \x01(\v2\x1e.pomona.v1.SurvivorCertificateR\vcertificate\x123\n" +
 	"\n" +
 	"sealed_sum\x18\x03 \x01(\v2\x14.pomona.v1.SealedSumR\tsealedSum\x12#\n" +
-	"\rcharged_count\x18\x1e \x01(\x04R\fchargedCount\"\xe9\x03\n" +
+	"\rcharged_count\x18\x1e \x01(\x04R\fchargedCount\"\xc5\x04\n" +
 	"\x13ReleaseModelRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x18\n" +
-	"\aweights\x18\x02 \x01(\fR\aweights\x12'\n" +
+	"\aweights\x18\x02 \x01(\fR\aweights\x12\x12\n" +
+	"\x04step\x18\b \x01(\fR\x04step\x12\x1f\n" +
+	"\vbase_sha256\x18\t \x01(\fR\n" +
+	"baseSha256\x12%\n" +
+	"\x0eweights_sha256\x18\n" +
+	" \x01(\fR\rweightsSha256\x12'\n" +
 	"\x0foptimizer_state\x18\x03 \x01(\fR\x0eoptimizerState\x12\x1d\n" +
 	"\n" +
 	"sum_sha256\x18\x04 \x01(\fR\tsumSha256\x125\n" +

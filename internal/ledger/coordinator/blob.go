@@ -1,12 +1,13 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
@@ -17,6 +18,8 @@ import (
 const (
 	// maxParallelProposalCount bounds the chunks that one call has in flight.
 	maxParallelProposalCount = 8
+	// maxParallelReadCount bounds the chunks that one call reads at a time, for which the group's next command waits.
+	maxParallelReadCount = 4
 	// maxAttachedBytes bounds the chunks in a command's own log entry. The others have an entry each, so that
 	// small commands can commit between them.
 	maxAttachedBytes = decision.ChunkSize * 3 / 2
@@ -70,27 +73,28 @@ func (protocol *Protocol) ProposeStaged(
 	return protocol.proposeDecision(ctx, id, combined)
 }
 
-// ReadBlob returns the bytes [start, end) of a blob that a query has named, which must contain that range.
-// Commands are applied between its chunks.
+// ReadBlob returns the bytes [start, end) of the value that follows blob by steps, which a query has named. blob must contain
+// that range. Commands are applied between its chunks.
 func (coordinator *Coordinator) ReadBlob(
-	ctx context.Context, id sharding.GroupID, blob *statev1.Blob, start, end uint64,
+	ctx context.Context, id sharding.GroupID, blob *statev1.Blob, steps []*statev1.Blob, start, end uint64,
 ) ([]byte, error) {
-	var parts [][]byte
-	for start < end {
-		read := &statev1.ReadChunk{Blob: blob, ChunkIndex: uint32(start / decision.ChunkSize)}
-		query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ReadChunk{ReadChunk: read}}
-		result, err := coordinator.router.QueryDecisions(router.WithLargeResult(ctx), id, query)
-		if err != nil {
-			return nil, err
+	return decision.ReadValue(blob, steps, int(start), int(end), func(reads []*statev1.ReadChunk) ([][]byte, error) {
+		chunks := make([][]byte, len(reads))
+		queries, queryCtx := errgroup.WithContext(router.WithLargeResult(ctx))
+		queries.SetLimit(maxParallelReadCount)
+		for index, read := range reads {
+			queries.Go(func() error {
+				query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ReadChunk{ReadChunk: read}}
+				result, err := coordinator.router.QueryDecisions(queryCtx, id, query)
+				if chunks[index] = result.GetChunk(); err == nil && len(result.Chunk) != int(read.SizeBytes) {
+					// A leader of version 3 returns the whole chunk.
+					chunks[index] = result.Chunk[read.OffsetBytes:][:read.SizeBytes]
+				}
+				return err
+			})
 		}
-		part := result.Chunk[start%decision.ChunkSize:]
-		parts = append(parts, part[:min(uint64(len(part)), end-start)])
-		start += decision.ChunkSize - start%decision.ChunkSize
-	}
-	if len(parts) == 1 {
-		return parts[0], nil
-	}
-	return bytes.Join(parts, nil), nil
+		return chunks, queries.Wait()
+	})
 }
 
 // proposeAll proposes commands in any order.

@@ -314,7 +314,7 @@ func (service *Service) GetCommittedRound(
 		return committed, err
 	}
 	if blob := result.MaskedSum; blob != nil {
-		committed.SealedSum.MaskedSum, err = service.coordinator.ReadBlob(ctx, study.group, blob, 0, blob.SizeBytes)
+		committed.SealedSum.MaskedSum, err = service.coordinator.ReadBlob(ctx, study.group, blob, nil, 0, blob.SizeBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -339,23 +339,25 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	if err := checkExplanation(request.RejectionReason, request.RejectionDetail); err != nil {
 		return nil, err
 	}
-	if _, err := study.ViewWeights(request.Weights); err != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "weights: %v", err)
+	weightsHash, err := study.checkReleasedWeights(request)
+	if err != nil {
+		return nil, err
 	}
 	report, err := study.encodeEvaluationReport(request)
 	if err != nil {
 		return nil, err
 	}
-	weightsHash := sha256.Sum256(request.Weights)
-	requestDigest := hashRoundRequest(request, &request.Weights, &request.OptimizerState)
-	staging := coordinator.Staging{RequestDigest: append(requestDigest, weightsHash[:]...)}
+	requestDigest := hashRoundRequest(request, &request.Weights, &request.Step, &request.OptimizerState)
+	staging := coordinator.Staging{RequestDigest: append(requestDigest, weightsHash...)}
 	staging.Kind = service.getBlobKind(statev1.BlobKind_BLOB_KIND_MODEL)
 	release := &statev1.ReleaseModel{
 		Attempt: request.Attempt,
 		// The first value must not expire while the second is staged, so the second is no longer than the commit's sum.
 		OptimizerState: staging.AddBlob(request.OptimizerState),
 		Weights:        staging.AddBlob(request.Weights),
-		WeightsSha256:  weightsHash[:],
+		Step:           staging.AddBlob(request.Step),
+		BaseSha256:     request.BaseSha256,
+		WeightsSha256:  weightsHash,
 		SumSha256:      request.SumSha256,
 		Evaluation:     request.Evaluation,
 		Timings:        request.Timings,
@@ -375,7 +377,7 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	// The first release wins. Its aggregator may have had another version, or other settings for its noise check, and
 	// the reason determines the optimizer state. After a success, the caller serves and trains from its own result.
 	outcome := result.GetOutcome()
-	if !bytes.Equal(outcome.GetModelSha256(), weightsHash[:]) || outcome.GetReason() != request.RejectionReason {
+	if !bytes.Equal(outcome.GetModelSha256(), weightsHash) || outcome.GetReason() != request.RejectionReason {
 		return nil, apierror.New(apierror.Conflict, "round %d is already released, with other weights or another rejection_reason",
 			request.Attempt.GetRound())
 	}

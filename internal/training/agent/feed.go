@@ -16,7 +16,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
-	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -54,6 +53,8 @@ type feed struct {
 	latest      *announcement
 	// download is of the latest version that this site has requested.
 	download *modelDownload
+	// lastFile is that of the latest download that has finished. The next one needs only a step from it.
+	lastFile atomic.Pointer[roundwire.ModelFile]
 	// cancelPrefetch is set once a prefetch has started.
 	cancelPrefetch context.CancelFunc
 	// stopWatch is set while pendingCallCount is positive.
@@ -82,7 +83,7 @@ type announcement struct {
 	sums                         sync.Map
 	modelHash                    secagg.Hash
 	joinDeadline, uploadDeadline time.Time
-	download                     flight.Flight[*model.Model]
+	download                     flight.Flight[*verifiedModel]
 	codec                        atomic.Pointer[seededCodec]
 }
 
@@ -303,7 +304,7 @@ func (feed *feed) addAnnouncement(message *pomonav1.AttemptAnnouncement, holder 
 		modelHash:           secagg.Hash(version.GetSha256()),
 		joinDeadline:        now.Add(message.GetJoinTimeLeft().AsDuration()),
 		uploadDeadline:      now.Add(message.GetUploadTimeLeft().AsDuration()),
-		download:            flight.Flight[*model.Model]{IsCached: true},
+		download:            flight.Flight[*verifiedModel]{IsCached: true},
 	}
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()

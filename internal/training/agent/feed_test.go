@@ -12,7 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
-	"github.com/pomona-consortium/pomona/internal/training/secagg"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -64,7 +64,7 @@ func TestStudyIsCachedUntilItsLastHandleCloses(t *testing.T) {
 
 func TestModelThatIsDecodedWithoutAFeedIsFreed(t *testing.T) {
 	fixture := newFixture(t, 1)
-	decoded := weak.Make(testutil.Must(fixture.shared.decodeModel(fixture.spec, secagg.Hash{1}, fixture.weights)))
+	decoded := weak.Make(testutil.Must(fixture.shared.decodeModel(fixture.spec, &roundwire.ModelFile{Bytes: fixture.weights})))
 	runtime.GC()
 	if decoded.Value() != nil {
 		t.Error("the model is reachable after a collection, expected it to be freed")

@@ -325,7 +325,7 @@ func (fixture *fixture) serveModel(writer http.ResponseWriter, request *http.Req
 		file = released.([]byte)
 	}
 	fixture.downloadCount.Add(1)
-	roundwire.ServeModel(writer, request, file)
+	roundwire.ServeModel(writer, request, &roundwire.ModelFile{Bytes: file})
 }
 
 func (fixture *fixture) serveUpload(writer http.ResponseWriter, request *http.Request) {

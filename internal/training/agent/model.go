@@ -18,7 +18,7 @@ import (
 // the same hash share it, so an attempt never gets a prefetched model other than the announced one.
 type modelDownload struct {
 	version *pomonav1.ModelVersion
-	flight.Flight[*model.Model]
+	flight.Flight[*verifiedModel]
 }
 
 func (feed *feed) getDownload(version *pomonav1.ModelVersion) *modelDownload {
@@ -27,7 +27,7 @@ func (feed *feed) getDownload(version *pomonav1.ModelVersion) *modelDownload {
 	if feed.download != nil && bytes.Equal(feed.download.version.GetSha256(), version.GetSha256()) {
 		return feed.download
 	}
-	download := &modelDownload{version: version, Flight: flight.Flight[*model.Model]{IsCached: true}}
+	download := &modelDownload{version: version, Flight: flight.Flight[*verifiedModel]{IsCached: true}}
 	if feed.download == nil || version.GetVersion() >= feed.download.version.GetVersion() {
 		feed.download = download
 	}
@@ -38,10 +38,13 @@ func (feed *feed) getDownload(version *pomonav1.ModelVersion) *modelDownload {
 // and the site then downloads the next version as soon as it is released.
 func (attempt *Attempt) FetchModel(ctx context.Context) (*model.Model, error) {
 	fetched, err := attempt.announcement.download.JoinCall(ctx, attempt.fetchAnnouncedModel)
-	return fetched, attempt.wrapError("fetch the model", err)
+	if err != nil {
+		return nil, attempt.wrapError("fetch the model", err)
+	}
+	return fetched.weights, nil
 }
 
-func (attempt *Attempt) fetchAnnouncedModel(ctx context.Context) (*model.Model, error) {
+func (attempt *Attempt) fetchAnnouncedModel(ctx context.Context) (*verifiedModel, error) {
 	spec, version := attempt.feed.spec, attempt.announcement.GetModel()
 	if version.GetVersion() == 0 && !bytes.Equal(version.GetSha256(), spec.GetInitialWeightsSha256()) {
 		return nil, fmt.Errorf("version 0 has SHA-256 %x, expected the approved %x",
@@ -50,13 +53,13 @@ func (attempt *Attempt) fetchAnnouncedModel(ctx context.Context) (*model.Model, 
 	// The next announcement includes its model too, so nothing is prefetched.
 	file, hash := attempt.announcement.GetModelFile(), attempt.announcement.modelHash
 	if len(file) > 0 && sha256.Sum256(file) == hash {
-		return attempt.agent.shared.decodeModel(spec, hash, file)
+		return attempt.agent.shared.decodeModel(spec, &roundwire.ModelFile{Bytes: file, Hash: hash})
 	}
 	download := attempt.feed.getDownload(version)
 	for {
 		// The failure of a call that a prefetch or an earlier attempt started is not final for this attempt.
 		var isOwnCall atomic.Bool
-		fetched, err := download.JoinCall(ctx, func(ctx context.Context) (*model.Model, error) {
+		fetched, err := download.JoinCall(ctx, func(ctx context.Context) (*verifiedModel, error) {
 			isOwnCall.Store(true)
 			return attempt.downloadModel(ctx, version, attempt.callAggregator)
 		})
@@ -73,17 +76,30 @@ func (attempt *Attempt) fetchAnnouncedModel(ctx context.Context) (*model.Model, 
 func (attempt *Attempt) downloadModel(
 	ctx context.Context, version *pomonav1.ModelVersion,
 	callServer func(context.Context, func(context.Context, server) error) error,
-) (*model.Model, error) {
-	spec := attempt.feed.spec
-	var file []byte
+) (*verifiedModel, error) {
+	feed, shared := attempt.feed, attempt.agent.shared
+	download := &roundwire.ModelDownload{Study: feed.spec.GetName(), Version: version, Base: feed.lastFile.Load()}
+	download.FindVerified = func() *roundwire.ModelFile {
+		if hash := version.GetSha256(); len(hash) == sha256.Size {
+			if verified := shared.findModel(feed.spec, secagg.Hash(hash)); verified != nil {
+				return verified.file
+			}
+		}
+		return nil
+	}
+	var file *roundwire.ModelFile
 	err := callServer(ctx, func(ctx context.Context, server server) (err error) {
-		file, err = roundwire.FetchModel(ctx, file, server.vectors.Client, server.address, spec.GetName(), version)
+		file, err = download.FetchFile(ctx, server.vectors.Client, server.address)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return attempt.agent.shared.decodeModel(spec, secagg.Hash(version.GetSha256()), file)
+	verified, err := shared.decodeModel(feed.spec, file)
+	if err == nil {
+		feed.lastFile.Store(verified.file)
+	}
+	return verified, err
 }
 
 // startPrefetch downloads the version that the attempt's round releases, in the background. It replaces the
@@ -133,7 +149,7 @@ func (attempt *Attempt) prefetchModel(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err := attempt.feed.getDownload(response.GetModel()).JoinCall(ctx, func(ctx context.Context) (*model.Model, error) {
+	_, err := attempt.feed.getDownload(response.GetModel()).JoinCall(ctx, func(ctx context.Context) (*verifiedModel, error) {
 		// A FetchModel that has joined this call must not wait for a former lease holder.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/training/account"
+	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
@@ -32,17 +33,18 @@ const (
 // and is safe for concurrent use.
 type Shared struct {
 	clientKeys *identity.ClientKeyCache
-	// models maps a specification's hash to the *hashedModel that any hospital downloaded last.
+	// models maps a specification's hash to a pointer to the verifiedModel that any hospital downloaded last. It is
+	// weak, because a download can finish after its feed's eviction.
 	models sync.Map
 
 	mutex sync.Mutex // guards sites and each site's agentCount
 	sites map[string]*site
 }
 
-type hashedModel struct {
-	hash secagg.Hash
-	// model is weak, because a download can finish after its feed's eviction.
-	model weak.Pointer[model.Model]
+// verifiedModel is a file with its decoded form, which may alias it.
+type verifiedModel struct {
+	file    *roundwire.ModelFile
+	weights *model.Model
 }
 
 // NewShared returns empty caches for the deployment of manifests.
@@ -53,19 +55,28 @@ func NewShared(manifests *identity.ManifestStore) (*Shared, error) {
 	return &Shared{clientKeys: identity.NewClientKeyCache(manifests, clientKeyCapacity), sites: map[string]*site{}}, nil
 }
 
-// decodeModel decodes a file whose hash is verified, unless another hospital already has. The model may
-// alias file.
-func (shared *Shared) decodeModel(spec *studyspec.Spec, hash secagg.Hash, file []byte) (*model.Model, error) {
-	if cached, found := shared.models.Load(spec.Hash); found && cached.(*hashedModel).hash == hash {
-		if decoded := cached.(*hashedModel).model.Value(); decoded != nil {
-			return decoded, nil
+// findModel returns the version with hash, if it is the one that any hospital downloaded last, and otherwise nil.
+func (shared *Shared) findModel(spec *studyspec.Spec, hash secagg.Hash) *verifiedModel {
+	if cached, found := shared.models.Load(spec.Hash); found {
+		if verified := cached.(weak.Pointer[verifiedModel]).Value(); verified != nil && verified.file.Hash == hash {
+			return verified
 		}
 	}
-	decoded, err := spec.ViewWeights(file)
-	if err == nil {
-		shared.models.Store(spec.Hash, &hashedModel{hash, weak.Make(decoded)})
+	return nil
+}
+
+// decodeModel decodes file, unless another hospital already has.
+func (shared *Shared) decodeModel(spec *studyspec.Spec, file *roundwire.ModelFile) (*verifiedModel, error) {
+	if verified := shared.findModel(spec, file.Hash); verified != nil {
+		return verified, nil
 	}
-	return decoded, err
+	weights, err := spec.ViewWeights(file.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	verified := &verifiedModel{file, weights}
+	shared.models.Store(spec.Hash, weak.Make(verified))
+	return verified, nil
 }
 
 // Ledger is the part of the ledger's API that agents use.

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -18,13 +19,18 @@ const maxInlineModelBytes = 16 << 10
 
 // getInlineFile returns the file if it is small enough for an announcement, and otherwise nil.
 func (version *modelVersion) getInlineFile() []byte {
-	if len(version.file) > maxInlineModelBytes {
+	if len(version.File) > maxInlineModelBytes {
 		return nil
 	}
-	return version.file
+	return version.File
 }
 
-// prefetchSpreadPerByte spreads the downloads of a 4 MB model over 2 s, which is 1 Gbit/s for 60 hospitals. All at
+// countDownloadBytes returns what a client with the previous version downloads.
+func (version *modelVersion) countDownloadBytes() int {
+	return cmp.Or(len(version.Step), len(version.File))
+}
+
+// prefetchSpreadPerByte spreads the downloads of 4 MB over 2 s, which is 1 Gbit/s for 60 hospitals. All at
 // once, they would occupy every core and the network, and delay other studies' rounds.
 const prefetchSpreadPerByte = 500 * time.Nanosecond
 
@@ -36,7 +42,7 @@ const prefetchGroupInterval = 125 * time.Millisecond
 func (runner *studyRunner) publishModel(chargedSlot uint64) {
 	now, latest := time.Now(), runner.latestModel
 	_, attemptDelay := runner.definition.schedule.planAttempt(now, chargedSlot)
-	spread := min(time.Duration(len(latest.file))*prefetchSpreadPerByte, attemptDelay/4)
+	spread := min(time.Duration(latest.countDownloadBytes())*prefetchSpreadPerByte, attemptDelay/4)
 	runner.broadcaster.updateStatus(func(status *studyStatus) {
 		if status.model != latest {
 			status.model, status.prefetchDeadline = latest, now.Add(spread)
@@ -93,5 +99,6 @@ func (aggregator *aggregator) serveModel(writer http.ResponseWriter, request *ht
 		transport.WriteError(writer, request, err)
 		return
 	}
-	roundwire.ServeModel(writer, request, status.model.file)
+	served := status.model
+	roundwire.ServeModel(writer, request, &roundwire.ModelFile{Bytes: served.File, Step: served.Step, BaseHash: served.baseHash})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/study/model"
 )
 
 func TestPrefetchesAreSpreadOverTime(t *testing.T) {
@@ -17,7 +18,7 @@ func TestPrefetchesAreSpreadOverTime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			runner, startTime := newStudyRunner(nil, "sepsis", nil), time.Now()
 			runner.definition = &studyDefinition{schedule: schedule{startTime: startTime, period: testCase.period}}
-			runner.latestModel = newModelVersion(1, nil, make([]byte, 4_000_000), nil)
+			runner.latestModel = newModelVersion(1, model.Version{File: make([]byte, 4_000_000)})
 			var hospitals sync.WaitGroup
 			delays := make([]time.Duration, 200)
 			for index := range delays {

@@ -271,20 +271,18 @@ func (study *testStudy) checkWeights(rounds ...[]*participation) {
 	t := study.t
 	t.Helper()
 	weights := requireValue(model.New([]model.Tensor{{Name: "weights", Shape: []int{study.spec.ParameterCount}}}))(t)
-	var state []byte
+	version := model.Version{Weights: weights, File: weights.EncodeSafetensors()}
 	for _, survivors := range rounds {
 		roundContext := &survivors[0].assignment.Context
 		sum := requireValue(quantization.NewCodec(roundContext.Parameters,
 			roundContext.DeriveRotationSeed()).DecodeDithered(nil, sumPlaintexts(survivors)))(t)
-		var err error
-		if weights, state, err = study.spec.GetModelOptimizer().ApplyUpdate(weights, state, sum); err != nil {
-			t.Fatal(err)
-		}
+		deviation := model.ComputeNoiseDeviation(roundContext.Parameters, sum, len(survivors))
+		version = requireValue(study.spec.GetModelOptimizer().ComputeNextVersion(version, sum, deviation))(t)
 	}
 	released := requireValue(study.cluster.admin.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: study.spec.GetName()}))(t)
-	if !slices.Equal(released.GetWeights(), weights.EncodeSafetensors()) {
+	if !slices.Equal(released.GetWeights(), version.File) {
 		t.Errorf("version %d differs from the expected weights, which start with %v",
-			released.GetModel().GetVersion(), weights.GetWeights()[:smallParameterCount])
+			released.GetModel().GetVersion(), version.Weights.GetWeights()[:smallParameterCount])
 	}
 }
 

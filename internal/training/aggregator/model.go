@@ -18,21 +18,36 @@ const modelRangeBytes = 4 << 20
 type modelVersion struct {
 	// metadata has only the fields that clients may see.
 	metadata *pomonav1.ModelVersion
-	// weights shares the memory of a canonical file.
-	weights        *model.Model
-	file           []byte
-	hash           secagg.Hash
-	optimizerState []byte
+	model.Version
+	hash secagg.Hash
+	// baseHash is that of the file to which Step applies.
+	baseHash secagg.Hash
 }
 
-func newModelVersion(version uint64, weights *model.Model, file, optimizerState []byte) *modelVersion {
-	hash := sha256.Sum256(file)
-	return &modelVersion{
-		metadata:       &pomonav1.ModelVersion{Version: version, Sha256: hash[:], SizeBytes: uint64(len(file))},
-		weights:        weights,
-		file:           file,
-		hash:           hash,
-		optimizerState: optimizerState,
+// newModelVersion hashes the file of version.
+func newModelVersion(number uint64, version model.Version) *modelVersion {
+	return (&modelVersion{Version: version, hash: sha256.Sum256(version.File)}).repeatAs(number)
+}
+
+// repeatAs returns the same weights and optimizer state under another version number.
+func (version *modelVersion) repeatAs(number uint64) *modelVersion {
+	repeated := *version
+	repeated.metadata = &pomonav1.ModelVersion{Version: number, Sha256: repeated.hash[:], SizeBytes: uint64(len(version.File))}
+	return &repeated
+}
+
+// wholeVersionInterval is the most versions in a row that the ledger stores with one whole file.
+const wholeVersionInterval = 16
+
+// addToRelease sets the weights and the optimizer state of the release that follows last. The first version in each
+// wholeVersionInterval is whole. So is one that repeats weights, as an evaluation's does: its pin then keeps no other blob.
+func (version *modelVersion) addToRelease(release *pomonav1.ReleaseModelRequest, last *modelVersion) {
+	release.OptimizerState = version.OptimizerState
+	if version.Step == nil || version.baseHash != last.hash ||
+		version.metadata.GetVersion()/wholeVersionInterval != last.metadata.GetVersion()/wholeVersionInterval {
+		release.Weights = version.File
+	} else {
+		release.Step, release.BaseSha256, release.WeightsSha256 = version.Step, version.baseHash[:], version.hash[:]
 	}
 }
 
@@ -71,7 +86,7 @@ func (runner *studyRunner) readModel(ctx context.Context, version uint64, includ
 			return nil, fmt.Errorf("read the optimizer state of version %d: %w", version, err)
 		}
 	}
-	return newModelVersion(version, weights, file, optimizerState), nil
+	return newModelVersion(version, model.Version{Weights: weights, File: file, OptimizerState: optimizerState}), nil
 }
 
 // readRanges returns a version's weights or, if isOptimizerState, its optimizer state.

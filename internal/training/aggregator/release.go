@@ -101,13 +101,14 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	sumHashes := make(chan secagg.Hash, 1)
 	go func() { sumHashes <- sha256.Sum256(roundwire.EncodeWords(sum)) }()
 	release := &pomonav1.ReleaseModelRequest{Attempt: id}
-	next, err := runner.computeNextModel(ctx, release, &record.Context, sum, committed.GetChargedCount())
+	next, err := runner.computeNextModel(ctx, release, record, sum, committed.GetChargedCount())
 	if err != nil {
 		return fmt.Errorf("compute version %d: %w", id.GetRound(), err)
 	}
 	sumHash := <-sumHashes
 	release.SumSha256 = sumHash[:]
-	release.Weights, release.OptimizerState, release.Timings = next.file, next.optimizerState, log.buildTimings()
+	next.addToRelease(release, runner.latestModel)
+	release.Timings = log.buildTimings()
 	releaseCtx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	// If a different release came first, the call fails, and the next step reads the ledger's version.
@@ -123,7 +124,7 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 		log.logger.Warn("study pauses", "reason", release.RejectionReason, "detail", release.RejectionDetail)
 	}
 	attemptCounter.WithLabelValues(result).Inc()
-	log.logStage("release", "model_bytes", len(next.file))
+	log.logStage("release", "model_bytes", len(release.Weights)+len(release.Step))
 	return nil
 }
 
@@ -140,9 +141,10 @@ var freeGradients memory.FreeList[[]float64]
 
 // computeNextModel returns the round's version, and records its metrics or its noise check in release.
 func (runner *studyRunner) computeNextModel(
-	ctx context.Context, release *pomonav1.ReleaseModelRequest, roundContext *secagg.Context, sum []uint32,
+	ctx context.Context, release *pomonav1.ReleaseModelRequest, record *secagg.Record, sum []uint32,
 	chargedCount uint64,
 ) (*modelVersion, error) {
+	roundContext := &record.Context
 	buffer, _ := freeGradients.TakeValue()
 	decoded, err := quantization.NewCodec(roundContext.Parameters, roundContext.DeriveRotationSeed()).DecodeDithered(buffer, sum)
 	if err != nil {
@@ -151,23 +153,27 @@ func (runner *studyRunner) computeNextModel(
 	defer freeGradients.FreeValue(decoded.Gradient)
 	if spec, latest := runner.definition.spec.StudySpec, runner.latestModel; evaluation.IsEvaluationRound(spec, roundContext.Round) {
 		release.Evaluation, release.EvaluationReport = evaluation.DecodeSum(spec, decoded)
-		return newModelVersion(roundContext.Round, latest.weights, latest.file, latest.optimizerState), nil
+		return latest.repeatAs(roundContext.Round), nil
 	}
 	lastGood, err := runner.checkNoise(ctx, release, decoded, chargedCount)
 	if err != nil {
 		return nil, err
 	}
 	if lastGood != nil {
-		return newModelVersion(roundContext.Round, lastGood.weights, lastGood.file, lastGood.optimizerState), nil
+		return lastGood.repeatAs(roundContext.Round), nil
 	}
-	weights, optimizerState, err := runner.definition.spec.GetModelOptimizer().ApplyUpdate(runner.latestModel.weights,
-		runner.latestModel.optimizerState, decoded)
+	survivorCount := 0
+	for _, hasSurvived := range record.Survived {
+		if hasSurvived {
+			survivorCount++
+		}
+	}
+	updated, err := runner.definition.spec.GetModelOptimizer().ComputeNextVersion(runner.latestModel.Version, decoded,
+		model.ComputeNoiseDeviation(roundContext.Parameters, decoded, survivorCount))
 	if err != nil {
 		return nil, err
 	}
-	file := weights.EncodeSafetensors()
-	if weights, err = model.ViewSafetensors(file); err != nil {
-		return nil, err
-	}
-	return newModelVersion(roundContext.Round, weights, file, optimizerState), nil
+	next := newModelVersion(roundContext.Round, updated)
+	next.baseHash = runner.latestModel.hash
+	return next, nil
 }

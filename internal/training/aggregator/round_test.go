@@ -137,7 +137,8 @@ func testReplays(t *testing.T, cluster *testCluster) {
 	if !proto.Equal(second.GetLastCommit(), summary) {
 		t.Errorf("last_commit is %v, expected %v", second.GetLastCommit(), summary)
 	}
-	file := requireValue(roundwire.FetchModel(t.Context(), nil, replayed.client.vectors, second.address, "replays", second.GetModel()))(t)
+	download := &roundwire.ModelDownload{Study: "replays", Version: second.GetModel()}
+	file := requireValue(download.FetchFile(t.Context(), replayed.client.vectors, second.address))(t).Bytes
 	released := requireValue(cluster.admin.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: "replays"}))(t)
 	if second.GetModel().GetVersion() != 1 || len(second.GetModel().GetSumSha256()) != 0 || !bytes.Equal(file, released.GetWeights()) {
 		t.Errorf("announced model is %v, expected the ledger's version 1 without sum_sha256", second.GetModel())
@@ -147,7 +148,8 @@ func testReplays(t *testing.T, cluster *testCluster) {
 	checkError(t, err, apierror.Stale, "round 1, attempt 1")
 	_, err = replayed.sendUpload()
 	checkError(t, err, apierror.Stale, "round 1, attempt 1")
-	_, err = roundwire.FetchModel(t.Context(), nil, replayed.client.vectors, second.address, "replays", first.GetModel())
+	download.Version = first.GetModel()
+	_, err = download.FetchFile(t.Context(), replayed.client.vectors, second.address)
 	checkError(t, err, apierror.Stale, `version "0"`)
 	study.uploadVectors(secondJoins)
 	study.waitForSpend("shared", costUnits+study.waitForRelease(secondJoins))

@@ -26,8 +26,7 @@ func TestRelayOnCluster(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	t.Run("one vector each way", cluster.testOneVectorEachWay)
-	t.Run("model is freed at the first upload", cluster.testModelIsFreed)
-	t.Run("model is prefetched once", cluster.testModelIsPrefetched)
+	t.Run("next version is prefetched once, as a step", cluster.testModelIsPrefetched)
 	t.Run("clients locate the study at the relay", cluster.testLookupAtRelay)
 	t.Run("second relay", cluster.testSecondRelay)
 	t.Run("sum overlaps a direct upload", cluster.testOverlap)
@@ -88,39 +87,36 @@ func (cluster *testCluster) testOneVectorEachWay(t *testing.T) {
 	}
 }
 
-func (cluster *testCluster) testModelIsFreed(t *testing.T) {
-	_, modelsBefore := cluster.countVectors(t)
-	study := cluster.createStudy(t, 2*testTimeout, cluster.Relays[0])
-	study.runClients(study.clients, (*testClient).sealUpdate)
-	study.runClients(study.clients[:1], (*testClient).submitUpload)
-	initial, err := study.operator.GetModel(study.ctx, &pomonav1.GetModelRequest{Study: study.name, MetadataOnly: true})
+func (cluster *testCluster) countModelBytes(t *testing.T) int {
+	httpClient := cluster.newHTTPClient(t, "hospital/hospital-0/staff", identity.RoleRelay)
+	response, err := pomonav1connect.NewRelayServiceClient(httpClient, transport.FormatURL(cluster.Relays[0].Address)).ProbeRelay(t.Context(),
+		&pomonav1.ProbeRelayRequest{})
 	mustSucceed(t, err)
-	httpClient := cluster.newHTTPClient(t, "client/hospital-0/late", identity.RoleRelay)
-	for range 2 {
-		_, err := roundwire.FetchModel(study.ctx, nil, httpClient, cluster.Relays[0].Address, study.name, initial.GetModel())
-		mustSucceed(t, err)
-	}
-	if _, models := cluster.countVectors(t); models != modelsBefore+2 {
-		t.Errorf("the relay received %d models, expected 1 before the upload and 1 after it", models-modelsBefore)
-	}
-	study.runClients(study.clients, (*testClient).sendUpload)
-	study.checkRelease(study.clients)
+	return int(response.GetModelBytes())
 }
 
 // No client awaits round 2 until the relay has version 1, so the download precedes the attempt.
 func (cluster *testCluster) testModelIsPrefetched(t *testing.T) {
-	_, modelsBefore := cluster.countVectors(t)
 	study := cluster.createStudyOfRounds(t, 2, 2*testTimeout, cluster.Relays[0])
 	study.runClients(study.clients, (*testClient).sealUpdate)
+	bytesBefore := cluster.countModelBytes(t)
 	study.runClients(study.clients, (*testClient).sendUpload)
-	for models := 0; models < modelsBefore+2; _, models = cluster.countVectors(t) {
+	for cluster.countModelBytes(t) == bytesBefore {
 		mustSucceed(t, transport.Sleep(study.ctx, 10*time.Millisecond))
 	}
 	study.runClients(study.clients, (*testClient).waitForAttempt)
 	study.runClients(study.clients, (*testClient).sealUpdate)
 	study.checkRoutes(false)
-	if _, models := cluster.countVectors(t); models != modelsBefore+2 {
-		t.Errorf("the relay received %d models for two rounds, expected 2", models-modelsBefore)
+
+	// A client without the previous version gets the whole file from the relay.
+	released, err := study.operator.GetModel(study.ctx, &pomonav1.GetModelRequest{Study: study.name, MetadataOnly: true})
+	mustSucceed(t, err)
+	download := &roundwire.ModelDownload{Study: study.name, Version: released.GetModel()}
+	_, err = download.FetchFile(study.ctx, cluster.newHTTPClient(t, "client/hospital-0/late", identity.RoleRelay), cluster.Relays[0].Address)
+	mustSucceed(t, err)
+	// Two steps would have 12 bits a parameter.
+	if byteCount := cluster.countModelBytes(t) - bytesBefore; byteCount >= parameterCount*12/8 {
+		t.Errorf("the relay received %d bytes for version 1, expected one step of %d parameters", byteCount, parameterCount)
 	}
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -27,7 +28,11 @@ type cachedModel struct {
 	study    *study
 	holder   *leaseHolder
 	version  *pomonav1.ModelVersion
-	download atomic.Pointer[flight.Flight[[]byte]]
+	download atomic.Pointer[flight.Flight[*roundwire.ModelFile]]
+	// file is set once download has succeeded. The study's mutex guards it.
+	file *roundwire.ModelFile
+	// transfer is set while download runs.
+	transfer atomic.Pointer[roundwire.ModelDownload]
 	// traffic counts the bytes of the download in progress.
 	traffic roundwire.TrafficCounter
 	// prefetchLifetime ends once the download is too slow for an attempt. Clients wait for their prefetch before anything else.
@@ -35,8 +40,38 @@ type cachedModel struct {
 	cancelPrefetches context.CancelFunc
 }
 
-// freeFile frees any cached file. The next request for it downloads it again.
-func (model *cachedModel) freeFile() { model.download.Store(&flight.Flight[[]byte]{IsCached: true}) }
+// freeFileLocked frees any cached file. The next request for it downloads it again.
+func (model *cachedModel) freeFileLocked() {
+	model.download.Store(&flight.Flight[*roundwire.ModelFile]{IsCached: true})
+	model.file = nil
+}
+
+// replaceEarlierFiles caches file, and frees the study's earlier ones. Their rounds have ended, and the next step needs only file.
+func (model *cachedModel) replaceEarlierFiles(file *roundwire.ModelFile) {
+	study := model.study
+	study.mutex.Lock()
+	defer study.mutex.Unlock()
+	if index := slices.Index(study.reservedModels, model); index >= 0 {
+		for _, earlier := range study.reservedModels[:index] {
+			if earlier.file != nil {
+				earlier.freeFileLocked()
+			}
+		}
+		model.file = file
+	}
+}
+
+// findLatestFile returns the file that the relay has reserved last and downloaded, or nil.
+func (study *study) findLatestFile() *roundwire.ModelFile {
+	study.mutex.Lock()
+	defer study.mutex.Unlock()
+	for _, model := range slices.Backward(study.reservedModels) {
+		if model.file != nil {
+			return model.file
+		}
+	}
+	return nil
+}
 
 // isInUseLocked reports whether a client can request model. Without an attempt, no expiry would free the file.
 func (model *cachedModel) isInUseLocked() bool {
@@ -73,24 +108,28 @@ func (study *study) freeUnusedModelsLocked() {
 		if model.isInUseLocked() {
 			return false
 		}
-		model.freeFile()
+		model.freeFileLocked()
 		study.relay.modelMemory.Release(model.getSizeBytes())
 		return true
 	})
 }
 
-func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
-	return model.download.Load().JoinCall(ctx, func(ctx context.Context) (file []byte, err error) {
+func (model *cachedModel) fetchFile(ctx context.Context) (*roundwire.ModelFile, error) {
+	return model.download.Load().JoinCall(ctx, func(ctx context.Context) (file *roundwire.ModelFile, err error) {
 		if err := model.reserveMemory(); err != nil {
 			return nil, err
 		}
 		defer model.traffic.ModelBytes.Store(0)
 		client, startTime := countTraffic(*model.study.relay.vectors, &model.traffic), time.Now()
+		// The relay computes the file from a step, so that a client without the previous version costs no WAN traffic either.
+		transfer := &roundwire.ModelDownload{Study: model.study.name, Version: model.version, Base: model.study.findLatestFile()}
+		model.transfer.Store(transfer)
+		defer model.transfer.CompareAndSwap(transfer, nil)
 		// An interrupted download is resumed for as long as each request makes progress.
-		for receivedBytes := -1; len(file) > receivedBytes; {
-			receivedBytes = len(file)
-			file, err = roundwire.FetchModel(ctx, file, client, model.holder.address, model.study.name, model.version)
-			if err == nil {
+		for receivedBytes := -1; transfer.CountReceivedBytes() > receivedBytes; {
+			receivedBytes = transfer.CountReceivedBytes()
+			if file, err = transfer.FetchFile(ctx, client, model.holder.address); err == nil {
+				model.replaceEarlierFiles(file)
 				model.study.margin.recordDownload(time.Since(startTime))
 				return file, nil
 			}
@@ -100,9 +139,9 @@ func (model *cachedModel) fetchFile(ctx context.Context) ([]byte, error) {
 }
 
 // fetchModel fails in time for the clients to try the aggregator, unless the download is fast enough to finish.
-func (attempt *attempt) fetchModel(ctx context.Context) ([]byte, error) {
+func (attempt *attempt) fetchModel(ctx context.Context) (*roundwire.ModelFile, error) {
 	if file := attempt.announcement.GetModelFile(); len(file) > 0 {
-		return file, nil
+		return &roundwire.ModelFile{Bytes: file}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -120,7 +159,7 @@ func (attempt *attempt) fetchModel(ctx context.Context) ([]byte, error) {
 }
 
 // prefetchFile serves a request that precedes the model's first attempt.
-func (model *cachedModel) prefetchFile(ctx context.Context) ([]byte, error) {
+func (model *cachedModel) prefetchFile(ctx context.Context) (*roundwire.ModelFile, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(model.prefetchLifetime, cancel)()
@@ -128,7 +167,7 @@ func (model *cachedModel) prefetchFile(ctx context.Context) ([]byte, error) {
 }
 
 // fetchUntilCanceled turns a cancellation into an error that sends a client to the aggregator.
-func (model *cachedModel) fetchUntilCanceled(ctx context.Context) ([]byte, error) {
+func (model *cachedModel) fetchUntilCanceled(ctx context.Context) (*roundwire.ModelFile, error) {
 	file, err := model.fetchFile(ctx)
 	if errors.Is(err, context.Canceled) {
 		err = apierror.New(apierror.Unavailable, "the relay's download of version %d of study %q is too slow for the upload deadline",
@@ -145,8 +184,11 @@ func (model *cachedModel) waitForSlowDownload(ctx context.Context, deadline time
 		if transport.Sleep(ctx, max(time.Until(deadline)/2, minDownloadTimeout)) != nil {
 			return
 		}
-		receivedBytes := int64(model.traffic.ModelBytes.Load())
-		if receivedBytes-previousBytes < model.getSizeBytes()-receivedBytes {
+		receivedBytes, bodyBytes := int64(model.traffic.ModelBytes.Load()), model.getSizeBytes()
+		if transfer := model.transfer.Load(); transfer != nil {
+			bodyBytes = cmp.Or(transfer.BodyBytes.Load(), bodyBytes)
+		}
+		if receivedBytes-previousBytes < bodyBytes-receivedBytes {
 			return
 		}
 	}
@@ -157,7 +199,7 @@ func (study *study) addModelLocked(holder *leaseHolder, version *pomonav1.ModelV
 	if study.model == nil || study.model.holder != holder || !proto.Equal(study.model.version, version) {
 		study.model = &cachedModel{study: study, holder: holder, version: version}
 		study.model.prefetchLifetime, study.model.cancelPrefetches = context.WithCancel(context.Background())
-		study.model.freeFile()
+		study.model.freeFileLocked()
 	}
 	return study.model
 }
@@ -197,7 +239,7 @@ func (relay *relay) serveModel(writer http.ResponseWriter, request *http.Request
 	roundwire.ServeModel(writer, request, file)
 }
 
-func (relay *relay) getModel(ctx context.Context, name, version string) ([]byte, error) {
+func (relay *relay) getModel(ctx context.Context, name, version string) (*roundwire.ModelFile, error) {
 	isRequested := func(model *cachedModel) bool { return version == strconv.FormatUint(model.version.GetVersion(), 10) }
 	attempts := relay.listAttempts(name)
 	for _, attempt := range attempts {

@@ -235,8 +235,6 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector se
 			if attempt.flushTimer == nil {
 				attempt.scheduleFlush()
 			}
-			// Clients fetch the model while they join, so it is rarely needed once one has trained.
-			attempt.model.freeFile()
 			vector.Bytes = slices.Clone(vector.Bytes)
 			open = &sum{id: rand.Uint64(), openTime: now, vector: vector, wholeBytes: wholeBytes, done: make(chan struct{})}
 			attempt.openSum, attempt.sumsByID[open.id] = open, open

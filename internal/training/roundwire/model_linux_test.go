@@ -12,14 +12,18 @@ import (
 // BenchmarkServeModel reports the CPU time of both ends of a 4 MB download, without the hash.
 func BenchmarkServeModel(b *testing.B) {
 	file := make([]byte, 4_000_000)
-	address, client := startModelServer(b, func(writer http.ResponseWriter, request *http.Request) { ServeModel(writer, request, file) })
+	address, client := startModelServer(b, func(writer http.ResponseWriter, request *http.Request) {
+		ServeModel(writer, request, &ModelFile{Bytes: file})
+	})
 	modelURL := transport.FormatURL(address) + modelPathPrefix + "sepsis/models/0"
 	request := testutil.Must(http.NewRequestWithContext(b.Context(), http.MethodGet, modelURL, nil))
 	var buffer []byte
 	var before, after syscall.Rusage
 	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	for b.Loop() {
-		buffer = testutil.Must(fetchBody(buffer, client, request, int64(len(file))))
+		response := testutil.Must(sendRequest(client, request))
+		buffer = testutil.Must(appendBody(buffer[:0], response, int64(len(file))))
+		response.Body.Close()
 	}
 	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	cpuNanoseconds := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()

@@ -132,14 +132,12 @@ func TestFetchModelChecksHash(t *testing.T) {
 	defer client.CloseIdleConnections()
 
 	hash := sha256.Sum256([]byte("sepsis 3"))
-	if file, err := FetchModel(t.Context(), nil, client, server.GetAddress(),
-		"sepsis", &pomonav1.ModelVersion{Version: 3, Sha256: hash[:]}); err != nil ||
-		string(file) != "sepsis 3" {
-		t.Errorf("file is %q with error %v", file, err)
+	download := &ModelDownload{Study: "sepsis", Version: &pomonav1.ModelVersion{Version: 3, Sha256: hash[:]}}
+	if file, err := download.FetchFile(t.Context(), client, server.GetAddress()); err != nil || string(file.Bytes) != "sepsis 3" {
+		t.Errorf("file is %v with error %v", file, err)
 	}
-	if _, err := FetchModel(t.Context(), nil, client, server.GetAddress(),
-		"sepsis", &pomonav1.ModelVersion{Version: 4, Sha256: hash[:]}); err == nil ||
-		!strings.Contains(err.Error(), "SHA-256") {
+	download.Version.Version = 4
+	if _, err := download.FetchFile(t.Context(), client, server.GetAddress()); err == nil || !strings.Contains(err.Error(), "SHA-256") {
 		t.Errorf("error is %v, expected a hash mismatch", err)
 	}
 }
@@ -157,7 +155,7 @@ func TestInterruptedDownloadResumes(t *testing.T) {
 				request.Header.Del("Range")
 			}
 			recorder := httptest.NewRecorder()
-			ServeModel(recorder, request, file)
+			ServeModel(recorder, request, &ModelFile{Bytes: file})
 			if traffic.ModelBytes.Load() == 0 {
 				recorder.Body.Truncate(prefixLength)
 			}
@@ -167,13 +165,13 @@ func TestInterruptedDownloadResumes(t *testing.T) {
 			return traffic.SendRequest(server, request, 0)
 		})}
 		hash := sha256.Sum256(file)
-		version := &pomonav1.ModelVersion{Sha256: hash[:]}
-		prefix, err := FetchModel(t.Context(), nil, client, "mock:1", "sepsis", version)
-		if err == nil || len(prefix) != prefixLength {
-			t.Fatalf("%s: received %d bytes with error %v, expected %d and an error", name, len(prefix), err, prefixLength)
+		download := &ModelDownload{Study: "sepsis", Version: &pomonav1.ModelVersion{Sha256: hash[:]}}
+		_, err := download.FetchFile(t.Context(), client, "mock:1")
+		if err == nil || download.CountReceivedBytes() != prefixLength {
+			t.Fatalf("%s: received %d bytes with error %v, expected %d and an error", name, download.CountReceivedBytes(), err, prefixLength)
 		}
-		resumed, err := FetchModel(t.Context(), prefix, client, "mock:1", "sepsis", version)
-		if err != nil || !bytes.Equal(resumed, file) || int(traffic.ModelBytes.Load()) != testCase.expectedBytes {
+		resumed, err := download.FetchFile(t.Context(), client, "mock:1")
+		if err != nil || !bytes.Equal(resumed.Bytes, file) || int(traffic.ModelBytes.Load()) != testCase.expectedBytes {
 			t.Errorf("%s: transferred %d bytes with error %v, expected the file in %d",
 				name, traffic.ModelBytes.Load(), err, testCase.expectedBytes)
 		}

@@ -90,7 +90,12 @@ func NewUploadRequest(ctx context.Context, address string, header *pomonav1.Uplo
 // SendUpload sends a request from NewUploadRequest once. client comes from
 // transport.Dialer.NewVectorClient.
 func SendUpload(client *http.Client, request *http.Request) (*pomonav1.UploadResponse, error) {
-	encoded, err := fetchBody(nil, client, request, maxUploadResponseBytes)
+	reply, err := sendRequest(client, request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	encoded, err := appendBody(nil, reply, maxUploadResponseBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -101,20 +106,22 @@ func SendUpload(client *http.Client, request *http.Request) (*pomonav1.UploadRes
 	return response, nil
 }
 
-// fetchBody returns the body of a successful response, which must declare its length. Partial content is
-// appended to prefix, and any other body replaces it. With an error, it returns the bytes received so far.
-func fetchBody(prefix []byte, client *http.Client, request *http.Request, maxBodyBytes int64) ([]byte, error) {
+// sendRequest returns a successful response, whose body the caller must close.
+func sendRequest(client *http.Client, request *http.Request) (*http.Response, error) {
 	response, err := transport.DirectClient{Client: client}.Do(request)
 	if err != nil {
-		return prefix, err
+		return nil, err
 	}
-	defer response.Body.Close()
 	if err := transport.ReadError(response); err != nil {
-		return prefix, err
+		response.Body.Close()
+		return nil, err
 	}
-	if response.StatusCode != http.StatusPartialContent {
-		prefix = prefix[:0]
-	}
+	return response, nil
+}
+
+// appendBody appends the body of response, which must declare its length, to prefix. With an error, it returns the
+// bytes received so far.
+func appendBody(prefix []byte, response *http.Response, maxBodyBytes int64) ([]byte, error) {
 	if maxLength := maxBodyBytes - int64(len(prefix)); response.ContentLength < 0 || response.ContentLength > maxLength {
 		return prefix, fmt.Errorf("response has Content-Length %d, expected 0 to %d", response.ContentLength, maxLength)
 	}

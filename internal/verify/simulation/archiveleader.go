@@ -165,9 +165,11 @@ func (simulated *simulatedArchiver) countSnapshot(group *archivedGroup, led *lea
 
 func (simulated *simulatedArchiver) writeModels(decisions *decision.Group, working archive.Archive) {
 	for _, latest := range decisions.ListLatestModels() {
-		// The workloads' models have one chunk.
-		model, weights, _ := decisions.DescribeLatestModel(latest.Study)
-		model.Weights, _ = decisions.GetChunk(weights, 0)
+		model, err := decision.ReadLatestModel(latest.Study, func(read func(*decision.Group)) error {
+			read(decisions)
+			return nil
+		})
+		simulated.Fail(err)
 		simulated.Fail(working.WriteModel(context.Background(), model))
 	}
 }

@@ -1022,7 +1022,9 @@ type DecisionResult struct {
 	// chunk. A query excludes commands, so the caller reads each chunk separately.
 	Weights        *Blob `protobuf:"bytes,60,opt,name=weights,proto3" json:"weights,omitempty"`
 	OptimizerState *Blob `protobuf:"bytes,61,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
-	MaskedSum      *Blob `protobuf:"bytes,62,opt,name=masked_sum,json=maskedSum,proto3" json:"masked_sum,omitempty"`
+	// For get_model, as in ModelRecord. weights is then set at any size.
+	Steps     []*Blob `protobuf:"bytes,64,rep,name=steps,proto3" json:"steps,omitempty"`
+	MaskedSum *Blob   `protobuf:"bytes,62,opt,name=masked_sum,json=maskedSum,proto3" json:"masked_sum,omitempty"`
 	// For ReadChunk.
 	Chunk []byte `protobuf:"bytes,63,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// For list_studies: study_page has left later studies out.
@@ -1216,6 +1218,13 @@ func (x *DecisionResult) GetWeights() *Blob {
 func (x *DecisionResult) GetOptimizerState() *Blob {
 	if x != nil {
 		return x.OptimizerState
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetSteps() []*Blob {
+	if x != nil {
+		return x.Steps
 	}
 	return nil
 }
@@ -1826,18 +1835,18 @@ func (x *RestoreGroup) GetPausesStudies() bool {
 type StudyRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Study string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
-	// A version that the retention rule has deleted, and that is newer than every
-	// readable one. RestoreChunk commands have stored its weights.
-	RecoveredModel *ModelRecord `protobuf:"bytes,2,opt,name=recovered_model,json=recoveredModel,proto3" json:"recovered_model,omitempty"`
+	// Versions whose weights RestoreChunk commands have stored, oldest first. The
+	// last may be one that the retention rule has deleted, if it is newer than
+	// every readable one.
+	RecoveredModels []*ModelRecord `protobuf:"bytes,2,rep,name=recovered_models,json=recoveredModels,proto3" json:"recovered_models,omitempty"`
 	// The further rounds that a missing part of the archive may have had, and
 	// their total cost by policy ID.
 	UnrecordedRoundCount uint64   `protobuf:"varint,3,opt,name=unrecorded_round_count,json=unrecordedRoundCount,proto3" json:"unrecorded_round_count,omitempty"`
 	UnrecordedCostUnits  []uint64 `protobuf:"varint,4,rep,packed,name=unrecorded_cost_units,json=unrecordedCostUnits,proto3" json:"unrecorded_cost_units,omitempty"`
-	// RestoreChunk commands have replaced the study's optimizer state with that of
-	// its newest readable version.
-	HasOptimizerState bool `protobuf:"varint,5,opt,name=has_optimizer_state,json=hasOptimizerState,proto3" json:"has_optimizer_state,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The state of the newest readable version, if RestoreChunk commands have stored it.
+	OptimizerState *Blob `protobuf:"bytes,6,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StudyRestore) Reset() {
@@ -1877,9 +1886,9 @@ func (x *StudyRestore) GetStudy() string {
 	return ""
 }
 
-func (x *StudyRestore) GetRecoveredModel() *ModelRecord {
+func (x *StudyRestore) GetRecoveredModels() []*ModelRecord {
 	if x != nil {
-		return x.RecoveredModel
+		return x.RecoveredModels
 	}
 	return nil
 }
@@ -1898,11 +1907,11 @@ func (x *StudyRestore) GetUnrecordedCostUnits() []uint64 {
 	return nil
 }
 
-func (x *StudyRestore) GetHasOptimizerState() bool {
+func (x *StudyRestore) GetOptimizerState() *Blob {
 	if x != nil {
-		return x.HasOptimizerState
+		return x.OptimizerState
 	}
-	return false
+	return nil
 }
 
 type OpenTransaction struct {
@@ -3707,8 +3716,12 @@ type ReleaseModel struct {
 	NoiseCheck      *v1.NoiseCheck `protobuf:"bytes,30,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
 	RejectionReason string         `protobuf:"bytes,31,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
 	RejectionDetail string         `protobuf:"bytes,32,opt,name=rejection_detail,json=rejectionDetail,proto3" json:"rejection_detail,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From version 4, in place of weights: the step from the latest version, which
+	// must have base_sha256.
+	Step          *Blob  `protobuf:"bytes,9,opt,name=step,proto3" json:"step,omitempty"`
+	BaseSha256    []byte `protobuf:"bytes,10,opt,name=base_sha256,json=baseSha256,proto3" json:"base_sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseModel) Reset() {
@@ -3816,6 +3829,20 @@ func (x *ReleaseModel) GetRejectionDetail() string {
 		return x.RejectionDetail
 	}
 	return ""
+}
+
+func (x *ReleaseModel) GetStep() *Blob {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *ReleaseModel) GetBaseSha256() []byte {
+	if x != nil {
+		return x.BaseSha256
+	}
+	return nil
 }
 
 // ResolveHolds asks what became of holds that a shard reported for a patient.
@@ -5013,8 +5040,11 @@ type ModelRecord struct {
 	Weights          *Blob                  `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
 	Survivors        *Blob                  `protobuf:"bytes,3,opt,name=survivors,proto3" json:"survivors,omitempty"`
 	EvaluationReport *Blob                  `protobuf:"bytes,4,opt,name=evaluation_report,json=evaluationReport,proto3" json:"evaluation_report,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From version 4: the version's file follows weights by these steps. Other
+	// versions may have the same blobs.
+	Steps         []*Blob `protobuf:"bytes,5,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ModelRecord) Reset() {
@@ -5071,6 +5101,13 @@ func (x *ModelRecord) GetSurvivors() *Blob {
 func (x *ModelRecord) GetEvaluationReport() *Blob {
 	if x != nil {
 		return x.EvaluationReport
+	}
+	return nil
+}
+
+func (x *ModelRecord) GetSteps() []*Blob {
+	if x != nil {
+		return x.Steps
 	}
 	return nil
 }
@@ -5238,9 +5275,13 @@ func (x *TransactionAccessRecord) GetSampled() bool {
 
 // ReadChunk reads a part of a blob that a query's result has named.
 type ReadChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blob          *Blob                  `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
-	ChunkIndex    uint32                 `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Blob       *Blob                  `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
+	ChunkIndex uint32                 `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	// A nonzero size_bytes selects a part of the chunk. A node of version 3
+	// ignores both fields.
+	OffsetBytes   uint32 `protobuf:"varint,3,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
+	SizeBytes     uint32 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5285,6 +5326,20 @@ func (x *ReadChunk) GetBlob() *Blob {
 func (x *ReadChunk) GetChunkIndex() uint32 {
 	if x != nil {
 		return x.ChunkIndex
+	}
+	return 0
+}
+
+func (x *ReadChunk) GetOffsetBytes() uint32 {
+	if x != nil {
+		return x.OffsetBytes
+	}
+	return 0
+}
+
+func (x *ReadChunk) GetSizeBytes() uint32 {
+	if x != nil {
+		return x.SizeBytes
 	}
 	return 0
 }
@@ -5356,7 +5411,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\tStudyPage\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xbb\f\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xe8\f\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -5383,7 +5438,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x05grant\x18( \x01(\v2\x1e.pomona.state.v1.SequenceGrantR\x05grant\x12,\n" +
 	"\x12opened_as_presumed\x18) \x01(\bR\x10openedAsPresumed\x12/\n" +
 	"\aweights\x18< \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12>\n" +
-	"\x0foptimizer_state\x18= \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerState\x124\n" +
+	"\x0foptimizer_state\x18= \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerState\x12+\n" +
+	"\x05steps\x18@ \x03(\v2\x15.pomona.state.v1.BlobR\x05steps\x124\n" +
 	"\n" +
 	"masked_sum\x18> \x01(\v2\x15.pomona.state.v1.BlobR\tmaskedSum\x12\x14\n" +
 	"\x05chunk\x18? \x01(\fR\x05chunk\x12(\n" +
@@ -5432,13 +5488,13 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x127\n" +
 	"\astudies\x18\x03 \x03(\v2\x1d.pomona.state.v1.StudyRestoreR\astudies\x12)\n" +
 	"\x10charging_studies\x18\x04 \x03(\tR\x0fchargingStudies\x12%\n" +
-	"\x0epauses_studies\x18\x05 \x01(\bR\rpausesStudies\"\x85\x02\n" +
+	"\x0epauses_studies\x18\x05 \x01(\bR\rpausesStudies\"\x9d\x02\n" +
 	"\fStudyRestore\x12\x14\n" +
-	"\x05study\x18\x01 \x01(\tR\x05study\x12E\n" +
-	"\x0frecovered_model\x18\x02 \x01(\v2\x1c.pomona.state.v1.ModelRecordR\x0erecoveredModel\x124\n" +
+	"\x05study\x18\x01 \x01(\tR\x05study\x12G\n" +
+	"\x10recovered_models\x18\x02 \x03(\v2\x1c.pomona.state.v1.ModelRecordR\x0frecoveredModels\x124\n" +
 	"\x16unrecorded_round_count\x18\x03 \x01(\x04R\x14unrecordedRoundCount\x122\n" +
-	"\x15unrecorded_cost_units\x18\x04 \x03(\x04R\x13unrecordedCostUnits\x12.\n" +
-	"\x13has_optimizer_state\x18\x05 \x01(\bR\x11hasOptimizerState\"\xde\x03\n" +
+	"\x15unrecorded_cost_units\x18\x04 \x03(\x04R\x13unrecordedCostUnits\x12>\n" +
+	"\x0foptimizer_state\x18\x06 \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerStateJ\x04\b\x05\x10\x06\"\xde\x03\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -5588,7 +5644,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x13evaluation_interval\x18- \x01(\x04R\x12evaluationInterval\x12,\n" +
 	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x12%\n" +
 	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\x12%\n" +
-	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"\xb1\x04\n" +
+	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"\xfd\x04\n" +
 	"\fReleaseModel\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12%\n" +
@@ -5604,7 +5660,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vnoise_check\x18\x1e \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
 	"noiseCheck\x12)\n" +
 	"\x10rejection_reason\x18\x1f \x01(\tR\x0frejectionReason\x12)\n" +
-	"\x10rejection_detail\x18  \x01(\tR\x0frejectionDetail\"n\n" +
+	"\x10rejection_detail\x18  \x01(\tR\x0frejectionDetail\x12)\n" +
+	"\x04step\x18\t \x01(\v2\x15.pomona.state.v1.BlobR\x04step\x12\x1f\n" +
+	"\vbase_sha256\x18\n" +
+	" \x01(\fR\n" +
+	"baseSha256\"n\n" +
 	"\fResolveHolds\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12\x1b\n" +
 	"\tpolicy_id\x18\x02 \x01(\rR\bpolicyId\x12\x1c\n" +
@@ -5707,12 +5767,13 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x18skipped_evaluation_count\x182 \x01(\x04R\x16skippedEvaluationCount\x127\n" +
 	"\x18peak_roster_client_count\x183 \x01(\rR\x15peakRosterClientCount\x126\n" +
 	"\x17earlier_survivor_hashes\x184 \x03(\x06R\x15earlierSurvivorHashes\x122\n" +
-	"\x15skipped_since_release\x185 \x01(\bR\x13skippedSinceRelease\"\xec\x01\n" +
+	"\x15skipped_since_release\x185 \x01(\bR\x13skippedSinceRelease\"\x99\x02\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +
 	"\tsurvivors\x18\x03 \x01(\v2\x15.pomona.state.v1.BlobR\tsurvivors\x12B\n" +
-	"\x11evaluation_report\x18\x04 \x01(\v2\x15.pomona.state.v1.BlobR\x10evaluationReport\"p\n" +
+	"\x11evaluation_report\x18\x04 \x01(\v2\x15.pomona.state.v1.BlobR\x10evaluationReport\x12+\n" +
+	"\x05steps\x18\x05 \x03(\v2\x15.pomona.state.v1.BlobR\x05steps\"p\n" +
 	"\n" +
 	"SaltRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
@@ -5725,11 +5786,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x15uncharged_patient_set\x18\x04 \x01(\fR\x13unchargedPatientSet\x12\x1b\n" +
 	"\tend_actor\x18\x05 \x01(\tR\bendActor\x12'\n" +
 	"\x10end_time_unix_ms\x18\x06 \x01(\x03R\rendTimeUnixMs\x12\x18\n" +
-	"\asampled\x182 \x01(\bR\asampled\"W\n" +
+	"\asampled\x182 \x01(\bR\asampled\"\x99\x01\n" +
 	"\tReadChunk\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
-	"chunkIndex*T\n" +
+	"chunkIndex\x12!\n" +
+	"\foffset_bytes\x18\x03 \x01(\rR\voffsetBytes\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x04 \x01(\rR\tsizeBytes*T\n" +
 	"\bBlobKind\x12\x19\n" +
 	"\x15BLOB_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBLOB_KIND_MODEL\x10\x01\x12\x18\n" +
@@ -5915,82 +5979,86 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	17,  // 58: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
 	10,  // 59: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
 	10,  // 60: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	10,  // 61: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	81,  // 62: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
-	82,  // 63: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
-	83,  // 64: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
-	84,  // 65: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	85,  // 66: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	8,   // 67: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	8,   // 68: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	10,  // 69: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	0,   // 70: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
-	11,  // 71: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
-	14,  // 72: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
-	54,  // 73: pomona.state.v1.StudyRestore.recovered_model:type_name -> pomona.state.v1.ModelRecord
-	85,  // 74: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	18,  // 75: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	19,  // 76: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	8,   // 77: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	85,  // 78: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	19,  // 79: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	21,  // 80: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	6,   // 81: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 82: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	19,  // 83: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	6,   // 84: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	10,  // 85: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	25,  // 86: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	8,   // 87: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	19,  // 88: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	86,  // 89: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	10,  // 90: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	10,  // 91: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	28,  // 92: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	10,  // 93: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	87,  // 94: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
-	10,  // 95: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	6,   // 96: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	31,  // 97: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	33,  // 98: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	88,  // 99: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	89,  // 100: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	84,  // 101: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 102: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	84,  // 103: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 104: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	10,  // 105: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	90,  // 106: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	91,  // 107: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	10,  // 108: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
-	92,  // 109: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	1,   // 110: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	31,  // 111: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	93,  // 112: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	94,  // 113: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	65,  // 114: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	31,  // 115: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	55,  // 116: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	72,  // 117: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	7,   // 118: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	95,  // 119: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	10,  // 120: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	37,  // 121: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	89,  // 122: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	25,  // 123: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	54,  // 124: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 125: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	92,  // 126: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	96,  // 127: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	10,  // 128: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	10,  // 129: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	10,  // 130: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
-	10,  // 131: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	132, // [132:132] is the sub-list for method output_type
-	132, // [132:132] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	10,  // 61: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
+	10,  // 62: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	81,  // 63: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
+	82,  // 64: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
+	83,  // 65: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
+	84,  // 66: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	85,  // 67: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	8,   // 68: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	8,   // 69: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	10,  // 70: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	0,   // 71: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
+	11,  // 72: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
+	14,  // 73: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
+	54,  // 74: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 75: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
+	85,  // 76: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	18,  // 77: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	19,  // 78: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	8,   // 79: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	85,  // 80: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	19,  // 81: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	21,  // 82: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	6,   // 83: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 84: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	19,  // 85: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	6,   // 86: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	10,  // 87: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	25,  // 88: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	8,   // 89: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	19,  // 90: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	86,  // 91: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10,  // 92: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	10,  // 93: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	28,  // 94: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	10,  // 95: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	87,  // 96: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	10,  // 97: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	6,   // 98: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	31,  // 99: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	33,  // 100: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	88,  // 101: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	89,  // 102: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	84,  // 103: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 104: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	84,  // 105: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 106: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	10,  // 107: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	90,  // 108: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	91,  // 109: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	10,  // 110: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
+	92,  // 111: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	10,  // 112: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
+	1,   // 113: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	31,  // 114: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	93,  // 115: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	94,  // 116: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	65,  // 117: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	31,  // 118: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	55,  // 119: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	72,  // 120: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 121: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	95,  // 122: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 123: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	37,  // 124: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	89,  // 125: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	25,  // 126: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	54,  // 127: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 128: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	92,  // 129: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	96,  // 130: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 131: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 132: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 133: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
+	10,  // 134: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
+	10,  // 135: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	136, // [136:136] is the sub-list for method output_type
+	136, // [136:136] is the sub-list for method input_type
+	136, // [136:136] is the sub-list for extension type_name
+	136, // [136:136] is the sub-list for extension extendee
+	0,   // [0:136] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }

@@ -1,6 +1,11 @@
 package decision
 
 import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
@@ -21,15 +26,33 @@ func (group *Group) ListLatestModels() (models []LatestModel) {
 	return models
 }
 
-// DescribeLatestModel returns a study's latest version without its large values, and their blobs. The caller must not
-// modify the result, or use it after the next command.
-func (group *Group) DescribeLatestModel(studyName string) (model *statev1.ArchivedModel, weights, optimizerState *statev1.Blob) {
-	study := group.studies.Get(studyName)
-	latest := getLatestModel(study)
-	return &statev1.ArchivedModel{Study: studyName, Metadata: latest.Metadata, NoiseCheck: study.NoiseCheck}, latest.Weights, study.OptimizerState
-}
-
-// GetChunk returns the chunk of blob that starts at offset, unless the blob has been deleted. The caller must not modify it.
-func (group *Group) GetChunk(blob *statev1.Blob, offset uint64) (chunk []byte, found bool) {
-	return group.store.Get(makeChunkKey(blob, uint32(offset/ChunkSize)))
+// ReadLatestModel returns a study's latest version. It calls withGroup for each chunk, so that commands can be applied between
+// them. If one deletes the version, the error has the reason Unavailable.
+func ReadLatestModel(studyName string, withGroup func(read func(*Group)) error) (*statev1.ArchivedModel, error) {
+	model := &statev1.ArchivedModel{Study: studyName}
+	var record *statev1.ModelRecord
+	var optimizerState *statev1.Blob
+	err := withGroup(func(group *Group) {
+		study := group.studies.Get(studyName)
+		record, optimizerState, model.NoiseCheck = proto.CloneOf(getLatestModel(study)), study.OptimizerState, proto.CloneOf(study.NoiseCheck)
+	})
+	if err != nil {
+		return nil, err
+	}
+	readChunks := func(reads []*statev1.ReadChunk) (chunks [][]byte, readErr error) {
+		for read := range slices.Chunk(reads, 1) {
+			var chunk [][]byte
+			if err := withGroup(func(group *Group) { chunk, readErr = group.ReadChunks(read) }); err != nil || readErr != nil {
+				return nil, cmp.Or(err, readErr)
+			}
+			chunks = append(chunks, chunk...)
+		}
+		return chunks, nil
+	}
+	// The next release deletes the optimizer state.
+	if model.OptimizerState, err = ReadValue(optimizerState, nil, 0, int(optimizerState.GetSizeBytes()), readChunks); err == nil {
+		model.Weights, err = ReadValue(record.Weights, record.Steps, 0, int(record.Weights.GetSizeBytes()), readChunks)
+	}
+	model.Metadata = record.Metadata
+	return model, err
 }

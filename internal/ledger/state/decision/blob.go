@@ -177,6 +177,13 @@ func (group *Group) readChunk(query *statev1.ReadChunk) *statev1.DecisionResult 
 		// The caller's retry learns why.
 		return reject(apierror.Unavailable, "blob %#x was deleted while it was being read", query.Blob.Id)
 	}
+	if query.SizeBytes != 0 {
+		end := uint64(query.OffsetBytes) + uint64(query.SizeBytes)
+		if end > uint64(len(chunk)) {
+			return reject(apierror.InvalidArgument, "the range ends at %d, expected at most the chunk's %d bytes", end, len(chunk))
+		}
+		chunk = chunk[query.OffsetBytes:end]
+	}
 	return &statev1.DecisionResult{Chunk: chunk}
 }
 

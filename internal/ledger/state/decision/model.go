@@ -39,7 +39,7 @@ func (group *Group) findModel(studyName string, version *uint64) (*statev1.Study
 // that the noise check may still return to.
 func (group *Group) deleteUnretainedModels(study *statev1.StudyRecord) {
 	firstRetainedPosition := len(study.Models) - int(study.Definition.RetainedVersionCount)
-	var retained []*statev1.ModelRecord
+	var retained, deleted []*statev1.ModelRecord
 	for position, model := range study.Models {
 		check := study.NoiseCheck
 		isLastGood := check.GetEmptySumEvidence() > 0 && model.Metadata.Version == check.LastGoodVersion
@@ -47,10 +47,12 @@ func (group *Group) deleteUnretainedModels(study *statev1.StudyRecord) {
 			retained = append(retained, model)
 		} else {
 			group.recovery.keepModel(study, model)
-			group.deleteBlobs(model.Weights, model.Survivors, model.EvaluationReport)
+			group.deleteBlobs(model.Survivors, model.EvaluationReport)
+			deleted = append(deleted, model)
 		}
 	}
 	study.Models = retained
+	group.deleteWeights(study, deleted)
 }
 
 func countPinnedModels(study *statev1.StudyRecord) (count int) {
@@ -95,7 +97,9 @@ func (group *Group) getModel(query *pomonav1.GetModelRequest) *statev1.DecisionR
 		}
 		response.OptimizerState, result.OptimizerState = group.readSmallBlob(study.OptimizerState)
 	}
-	if !query.MetadataOnly {
+	if !query.MetadataOnly && len(model.Steps) > 0 {
+		result.Weights, result.Steps = model.Weights, model.Steps
+	} else if !query.MetadataOnly {
 		response.Weights, result.Weights = group.readSmallBlob(model.Weights)
 	}
 	if query.IncludeEvaluationReport && model.EvaluationReport != nil {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -67,8 +69,10 @@ func (recovery *Recovery) keepModel(study *statev1.StudyRecord, model *statev1.M
 	switch {
 	case len(deleted) > 0 && deleted[0].record.Metadata.Version > model.Metadata.Version:
 		// An old version was unpinned.
-	case group.isBlobComplete(model.Weights):
-		recovery.deletedByStudy[name] = []deletedModel{{model, group.readBlob(model.Weights)}}
+	case group.hasWeights(model):
+		// A version whose steps do not apply is as lost as a placeholder.
+		weights, _ := ReadValue(model.Weights, model.Steps, 0, int(model.Weights.GetSizeBytes()), group.ReadChunks)
+		recovery.deletedByStudy[name] = []deletedModel{{model, weights}}
 	default:
 		recovery.deletedByStudy[name] = append(deleted, deletedModel{record: model})
 	}
@@ -97,50 +101,55 @@ func (recovery *Recovery) ListPolicies() []*pomonav1.Policy {
 // ReadModelFunc returns a version's weights and optimizer state from the archive, or nil if it lacks them.
 type ReadModelFunc func(version uint64) (weights, optimizerState []byte)
 
-// RecoverModels passes to apply the RestoreChunk commands that replace the study's placeholders, and returns the
+// RecoverModels passes to apply the RestoreChunk commands that store the versions for which the study has placeholders, and returns the
 // study's part of the RestoreGroup command. It accepts only weights with the hash that their release recorded.
 func (recovery *Recovery) RecoverModels(
 	studyName string, readModel ReadModelFunc, apply func(*statev1.DecisionCommand),
 ) *statev1.StudyRestore {
 	group, study := recovery.group, recovery.group.studies.Get(studyName)
-	storeBlob := func(blob *statev1.Blob, value []byte) {
-		_, commands := SplitBlob(blob.GetId(), value)
+	// A placeholder can belong to several versions, and have another size than their files. So each value gets a new blob.
+	storeBlob := func(model *statev1.ModelRecord, purpose string, value []byte) *statev1.Blob {
+		name := fmt.Appendf(nil, "%s %q %d %x %d", purpose, studyName, model.Metadata.Version, model.Weights.GetId(), group.historyLength)
+		hash := sha256.Sum256(name)
+		blob, commands := SplitBlob(max(binary.BigEndian.Uint64(hash[:]), 1), value)
 		for _, command := range commands {
 			apply(&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RestoreChunk{
 				RestoreChunk: &statev1.RestoreChunk{Chunk: command.GetStageChunk()},
 			}})
 		}
+		return blob
 	}
-	// Each call of recoverModel names a later version than the last one that succeeded.
+	restore := &statev1.StudyRestore{Study: studyName}
+	// newest is the latest readable version so far.
 	var newest *statev1.ModelRecord
 	var newestOptimizerState []byte
 	recoverModel := func(model *statev1.ModelRecord, weights []byte) bool {
 		var optimizerState []byte
-		if weights == nil && !group.isBlobComplete(model.Weights) {
+		if weights == nil {
 			weights, optimizerState = readModel(model.Metadata.Version)
 			if hash := sha256.Sum256(weights); !bytes.Equal(hash[:], model.Metadata.Sha256) {
 				return false
 			}
 		}
-		storeBlob(model.Weights, weights)
+		restore.RecoveredModels = append(restore.RecoveredModels,
+			&statev1.ModelRecord{Metadata: model.Metadata, Weights: storeBlob(model, "weights", weights)})
 		newest, newestOptimizerState = model, optimizerState
 		return true
 	}
 	for _, model := range study.Models {
-		recoverModel(model, nil)
+		if group.hasWeights(model) {
+			newest, newestOptimizerState = model, nil
+		} else {
+			recoverModel(model, nil)
+		}
 	}
-	restore := &statev1.StudyRestore{Study: studyName}
 	for _, deleted := range slices.Backward(recovery.deletedByStudy[studyName]) {
-		model := deleted.record
-		if (newest == nil || model.Metadata.Version > newest.Metadata.Version) && recoverModel(model, deleted.weights) {
-			restore.RecoveredModel = &statev1.ModelRecord{Metadata: model.Metadata, Weights: model.Weights}
+		if (newest == nil || deleted.record.Metadata.Version > newest.Metadata.Version) && recoverModel(deleted.record, deleted.weights) {
 			break
 		}
 	}
-	// Every optimizer state of a study has the same size.
-	if size := uint64(len(newestOptimizerState)); size > 0 && size == study.OptimizerState.GetSizeBytes() {
-		storeBlob(study.OptimizerState, newestOptimizerState)
-		restore.HasOptimizerState = true
+	if len(newestOptimizerState) > 0 && (newest != getLatestModel(study) || !group.isBlobComplete(study.OptimizerState)) {
+		restore.OptimizerState = storeBlob(newest, "optimizer state", newestOptimizerState)
 	}
 	return restore
 }

@@ -140,28 +140,40 @@ func (group *Group) isBlobComplete(blob *statev1.Blob) bool {
 	return true
 }
 
+func (group *Group) hasWeights(model *statev1.ModelRecord) bool {
+	return !slices.ContainsFunc(listWeightBlobs(model), func(blob *statev1.Blob) bool { return !group.isBlobComplete(blob) })
+}
+
 // removeLostModels leaves study with only the versions whose weights the group has, so that no placeholder is served.
 // restore may be nil.
 func (group *Group) removeLostModels(study *statev1.StudyRecord, restore *statev1.StudyRestore) {
 	latest := getLatestModel(study)
-	if recovered := restore.GetRecoveredModel(); recovered != nil {
-		study.Models = append(study.Models, recovered)
+	var deleted []*statev1.ModelRecord
+	for _, recovered := range restore.GetRecoveredModels() {
+		if _, model, _ := group.findModel(study.Definition.Name, new(recovered.Metadata.GetVersion())); model != nil {
+			deleted = append(deleted, &statev1.ModelRecord{Weights: model.Weights, Steps: model.Steps})
+			model.Weights, model.Steps = recovered.Weights, nil
+		} else if recovered.Metadata != nil {
+			study.Models = append(study.Models, recovered)
+		}
 	}
 	study.Models = slices.DeleteFunc(study.Models, func(model *statev1.ModelRecord) bool {
-		isLost := !group.isBlobComplete(model.Weights)
+		isLost := !group.hasWeights(model)
 		if isLost {
-			group.deleteBlobs(model.Weights, model.Survivors, model.EvaluationReport)
+			group.deleteBlobs(model.Survivors, model.EvaluationReport)
+			deleted = append(deleted, model)
 		}
 		return isLost
 	})
+	group.deleteWeights(study, deleted)
 	if len(study.Models) == 0 {
 		study.Models = []*statev1.ModelRecord{{Metadata: &pomonav1.ModelVersion{}}}
 		group.changeStudyState(study, studyStopped, "a restore lost all of its models")
 	}
 	// The optimizer state belongs to the latest version. Without one, the optimizer starts as it does at version 0.
-	if getLatestModel(study) != latest && !restore.GetHasOptimizerState() || !group.isBlobComplete(study.OptimizerState) {
+	if getLatestModel(study) != latest || !group.isBlobComplete(study.OptimizerState) {
 		group.deleteBlobs(study.OptimizerState)
-		study.OptimizerState = nil
+		study.OptimizerState = restore.GetOptimizerState()
 	}
 	if !slices.ContainsFunc(study.Models, func(model *statev1.ModelRecord) bool {
 		return model.Metadata.Version == study.NoiseCheck.GetLastGoodVersion()

@@ -70,10 +70,12 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 	if result != nil {
 		return result
 	}
-	if rejection := group.checkStaged(command.Weights, command.OptimizerState, command.EvaluationReport); rejection != nil {
+	blobs := []*statev1.Blob{command.Weights, command.OptimizerState, command.EvaluationReport, command.Step}
+	weights, steps, rejection := selectWeights(study, command)
+	if rejection = cmp.Or(rejection, group.checkStaged(blobs...)); rejection != nil {
 		return rejection
 	}
-	group.claimBlobs(command.Weights, command.OptimizerState, command.EvaluationReport)
+	group.claimBlobs(blobs...)
 	group.deleteBlobs(study.OptimizerState)
 	study.OptimizerState = command.OptimizerState
 	group.updateEarlierSurvivors(study)
@@ -81,12 +83,13 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 		Metadata: &pomonav1.ModelVersion{
 			Version:    study.CurrentRound,
 			Sha256:     command.WeightsSha256,
-			SizeBytes:  command.Weights.GetSizeBytes(),
+			SizeBytes:  weights.GetSizeBytes(),
 			SumSha256:  command.SumSha256,
 			Evaluation: command.Evaluation,
 			Pinned:     command.EvaluationReport != nil && countPinnedModels(study) < MaxPinnedVersionCount,
 		},
-		Weights:          command.Weights,
+		Weights:          weights,
+		Steps:            steps,
 		Survivors:        study.CommittedRound.Survivors,
 		EvaluationReport: command.EvaluationReport,
 	})

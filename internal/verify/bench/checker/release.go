@@ -7,6 +7,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
@@ -79,11 +80,11 @@ func areReadsDifferent(a, b *history.Version) bool {
 }
 
 // checkSums rebuilds every version from the survivors' plaintext vectors. The studies start at zero
-// and use SGD with learning rate 1 and divisor 1, so a version is its predecessor less the decoded sum.
+// and use SGD with learning rate 1 and divisor 1, so a version is its predecessor less the decoded sum, rounded to a step.
 func (checker modelChecker) checkSums() {
 	weights := make([]float32, checker.model.ParameterCount)
-	// An aggregator of cluster version 2 adds no dither. An unread version is assumed to be like its predecessor.
-	isChainIntact, areWeightsKnown, isDithered := true, true, true
+	// An unread version is assumed to be of the same rule as its predecessor.
+	isChainIntact, areWeightsKnown, rule := true, true, ruleDithered
 	for index := range checker.record.Attempts {
 		attempt := &checker.record.Attempts[index]
 		version := checker.record.FindFirstRead(attempt.ID.Round)
@@ -105,18 +106,23 @@ func (checker modelChecker) checkSums() {
 				"the clients' parameters are %+v, expected parameter_count %d and clip_norm 1", parameters, len(weights))
 			return
 		}
-		isDitherRequired := checker.requiresDither(attempt)
-		isDithered = isDithered || isDitherRequired
-		next, decoded, err := subtractSum(weights, attempt, isDithered)
-		if err == nil && hasWeights && !isDitherRequired && history.HashWords(next) != version.WeightsHash {
-			isDithered = !isDithered
-			next, decoded, err = subtractSum(weights, attempt, isDithered)
+		isOldRuleAllowed := !checker.requiresCurrentRule(attempt)
+		if !isOldRuleAllowed {
+			rule = ruleRounded
+		}
+		next, decoded, err := subtractSum(weights, attempt, rule)
+		for range updateRuleCount - 1 {
+			if err == nil && hasWeights && isOldRuleAllowed && history.HashWords(next) != version.WeightsHash {
+				rule = (rule + 1) % updateRuleCount
+				next, decoded, err = subtractSum(weights, attempt, rule)
+			}
 		}
 		if err != nil {
 			checker.addAttemptViolation(CheckSum, attempt.ID, "decode the sum: %v", err)
 			return
 		}
 		checker.checkDistance(attempt, decoded.Gradient)
+		checker.checkRounding(attempt, weights, next, decoded.Gradient)
 		weights = next
 		// Every later version builds on this one, so only the first difference is reported.
 		if hasWeights && isChainIntact && history.HashWords(weights) != version.WeightsHash {
@@ -126,19 +132,34 @@ func (checker modelChecker) checkSums() {
 	}
 }
 
-// requiresDither reports whether a survivor joined attempt after the last aggregator of an earlier release had ended.
-func (checker modelChecker) requiresDither(attempt *history.Attempt) bool {
+// requiresCurrentRule reports whether a survivor joined attempt after the last aggregator of an earlier release had ended.
+func (checker modelChecker) requiresCurrentRule(attempt *history.Attempt) bool {
 	return slices.ContainsFunc(attempt.Clients, func(client history.Client) bool {
 		return client.IsSurvivor && client.JoinTime >= checker.history.OldAggregatorEndTime
 	})
 }
 
+// updateRule is how an aggregator computes a version.
+type updateRule int
+
+const (
+	// ruleUndithered is that of cluster version 2, and ruleDithered that of version 3.
+	ruleUndithered updateRule = iota
+	ruleDithered
+	ruleRounded
+	updateRuleCount
+)
+
 // subtractSum returns weights less the decoded sum of attempt, and that sum.
-func subtractSum(weights []float32, attempt *history.Attempt, isDithered bool) (next []float32, decoded quantization.Sum, err error) {
-	if codec := quantization.NewCodec(attempt.Parameters, attempt.RotationSeed); isDithered {
-		decoded, err = codec.DecodeDithered(nil, attempt.Sum)
-	} else {
+func subtractSum(weights []float32, attempt *history.Attempt, rule updateRule) (next []float32, decoded quantization.Sum, err error) {
+	if codec := quantization.NewCodec(attempt.Parameters, attempt.RotationSeed); rule == ruleUndithered {
 		decoded, err = codec.Decode(attempt.Sum)
+	} else {
+		decoded, err = codec.DecodeDithered(nil, attempt.Sum)
+	}
+	if err == nil && rule == ruleRounded && len(weights) > model.MaxExactParameterCount {
+		next, err = subtractStep(weights, attempt, decoded)
+		return next, decoded, err
 	}
 	next = make([]float32, len(weights))
 	for coordinate, value := range decoded.Gradient {

@@ -18,6 +18,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/network"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
+	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
@@ -88,6 +89,7 @@ func Open(config Config) (*Host, error) {
 	host.startGoroutine(host.loop.writeLog)
 	host.repeatUntilClosed(syncProbeInterval, host.probeDisk)
 	host.repeatUntilClosed(syncProbeInterval, directory.engine.PrepareSpare)
+	host.repeatUntilClosed(valuestore.ShrinkInterval, directory.engine.ShrinkValues)
 	if config.MeasureUtilization != nil {
 		host.repeatUntilClosed(pacerUpdateInterval, func() { host.pacer.updateInterval(config.MeasureUtilization()) })
 	}

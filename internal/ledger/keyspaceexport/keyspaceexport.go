@@ -34,7 +34,7 @@ import (
 const Path = "/key-space"
 
 const (
-	// pageTimeout bounds each side's wait for the other. A node frees none of a group's values during an export.
+	// pageTimeout bounds each side's wait for the other. Until an export ends, the node keeps the values that it began with.
 	pageTimeout  = 2 * time.Minute
 	maxPageBytes = 128 << 20
 )

@@ -34,8 +34,12 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	GetSize() (int64, error)
-	// Reserve allocates disk space, so that later writes below size need not.
+	// Reserve extends the file to size, and allocates disk space for the added blocks, so that later writes need not.
 	Reserve(size int64) error
+	// Discard frees the disk space of blocks whose content is no longer needed, where the file system allows it.
+	Discard(offset, length int64) error
+	// Truncate discards the blocks from size on, and may shorten the file to size.
+	Truncate(size int64) error
 	Sync() error
 }
 
@@ -114,8 +118,28 @@ func (file file) GetSize() (int64, error) {
 }
 
 func (file file) Reserve(size int64) error {
+	descriptor := file.Fd()
+	if descriptor == vfs.InvalidFd {
+		return nil
+	}
+	// Allocating from offset zero would fill the holes of Discard.
+	currentSize, err := file.GetSize()
+	if err != nil || currentSize >= size {
+		return err
+	}
+	return allocateSpace(descriptor, currentSize, size-currentSize)
+}
+
+func (file file) Discard(offset, length int64) error {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		return allocateSpace(descriptor, size)
+		return punchHole(descriptor, offset, length)
+	}
+	return nil
+}
+
+func (file file) Truncate(size int64) error {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		return truncateFile(descriptor, size)
 	}
 	return nil
 }

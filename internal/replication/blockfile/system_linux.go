@@ -13,14 +13,29 @@ func enableDirectIO(descriptor uintptr) {
 }
 
 // allocateSpace also sets the file's size, because a write that extends a file excludes all other writes to it.
-func allocateSpace(descriptor uintptr, size int64) error {
+func allocateSpace(descriptor uintptr, offset, length int64) error {
+	return runOptionalCall("fallocate", func() error { return unix.Fallocate(int(descriptor), 0, offset, length) })
+}
+
+func punchHole(descriptor uintptr, offset, length int64) error {
+	return runOptionalCall("fallocate", func() error {
+		return unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+func truncateFile(descriptor uintptr, size int64) error {
+	return runOptionalCall("ftruncate", func() error { return unix.Ftruncate(int(descriptor), size) })
+}
+
+// runOptionalCall repeats an interrupted system call, and ignores one that the file system does not support.
+func runOptionalCall(name string, call func() error) error {
 	for {
-		switch err := unix.Fallocate(int(descriptor), 0, 0, size); {
+		switch err := call(); {
 		case errors.Is(err, unix.EINTR):
 		case errors.Is(err, errors.ErrUnsupported):
 			return nil
 		default:
-			return os.NewSyscallError("fallocate", err)
+			return os.NewSyscallError(name, err)
 		}
 	}
 }

@@ -230,16 +230,14 @@ func (store *BufferedStore) overlayBuffer(buffer *writeBuffer, scanLower scanFun
 
 // OpenSnapshot returns a view of the store that later writes do not change. It is synchronized like Set.
 func (store *BufferedStore) OpenSnapshot() Snapshot {
-	pin := store.disk.pins.pin()
-	view := &BufferedStore{disk: store.disk, active: store.active.Clone()}
-	// The frozen writes are taken first, since they are discarded once they are on disk.
-	view.frozen.Store(store.frozen.Load())
-	stored := store.disk.OpenSnapshot()
-	view.space = KeySpace{reader: stored, prefix: store.space.prefix}
-	return closableReader{view, func() {
-		stored.Close()
-		store.disk.pins.unpin(pin)
-	}}
+	return store.disk.pins.openSnapshot(func() Snapshot {
+		view := &BufferedStore{disk: store.disk, active: store.active.Clone()}
+		// The frozen writes are taken first, since they are discarded once they are on disk.
+		view.frozen.Store(store.frozen.Load())
+		stored := store.disk.openUnpinnedSnapshot()
+		view.space = KeySpace{reader: stored, prefix: store.space.prefix}
+		return closableReader{view, stored.Close}
+	})
 }
 
 // Freeze sets the buffered writes aside for WriteFrozen, which must return

@@ -146,6 +146,9 @@ func (engine *Engine) WriteLog(records ...raftlog.Record) {
 // PrepareSpare is [raftlog.Log.PrepareSpare].
 func (engine *Engine) PrepareSpare() { requireSuccess(engine.Log.PrepareSpare(engine.newPauseFunc())) }
 
+// ShrinkValues is [valuestore.Store.Shrink].
+func (engine *Engine) ShrinkValues() { requireSuccess(engine.values.Shrink(engine.newPauseFunc())) }
+
 // newPauseFunc returns the function that one background write calls after each megabyte.
 func (engine *Engine) newPauseFunc() func() {
 	pauseCount := 0

@@ -159,14 +159,14 @@ func (disk *GroupDisk) Scan(start, end []byte, visit func(key, value []byte) boo
 	resolvingReader{disk, disk.engine.disk}.Scan(start, end, visit)
 }
 
-// OpenSnapshot implements [Disk]. None of the group's values is freed until the snapshot is closed.
+// OpenSnapshot implements [Disk]. The values that it can read are not freed until it is closed.
 func (disk *GroupDisk) OpenSnapshot() Snapshot {
-	pin := disk.pins.pin()
+	return disk.pins.openSnapshot(disk.openUnpinnedSnapshot)
+}
+
+func (disk *GroupDisk) openUnpinnedSnapshot() Snapshot {
 	stored := disk.engine.disk.OpenSnapshot()
-	return closableReader{resolvingReader{disk, stored}, func() {
-		stored.Close()
-		disk.pins.unpin(pin)
-	}}
+	return closableReader{resolvingReader{disk, stored}, stored.Close}
 }
 
 type closableReader struct {
@@ -176,7 +176,7 @@ type closableReader struct {
 
 func (reader closableReader) Close() { reader.close() }
 
-// resolvingReader replaces references by their values. Its user holds a pin.
+// resolvingReader replaces references by their values. Its user holds a pin, or is a snapshot.
 type resolvingReader struct {
 	disk   *GroupDisk
 	stored statestore.Reader

@@ -14,6 +14,16 @@ type allocator struct {
 	// isUsed has the blocks whose count is positive.
 	isUsed    bitset.BitSet
 	usedCount int
+	// epochs has, for each used block, the value of writeEpoch when it was allocated.
+	epochs     []uint32
+	writeEpoch uint32
+
+	// The fields below belong to shrink.go. A write goes above limit only if it fits nowhere below, and then raises it.
+	limit int
+	// isHole has free blocks that are known to take no disk space.
+	isHole bitset.BitSet
+	// These are the highest usedCount in the current period and in the previous one.
+	peakCount, previousPeakCount int
 }
 
 func (allocator *allocator) getBlockCount() int { return len(allocator.referenceCounts) }
@@ -21,6 +31,7 @@ func (allocator *allocator) getBlockCount() int { return len(allocator.reference
 func (allocator *allocator) grow(blockCount int) {
 	addedCount := max(0, blockCount-allocator.getBlockCount())
 	allocator.referenceCounts = append(allocator.referenceCounts, make([]uint16, addedCount)...)
+	allocator.epochs = append(allocator.epochs, make([]uint32, addedCount)...)
 }
 
 // findRun returns the first run of count free blocks from firstBlock on. It may extend past the file's end.
@@ -38,18 +49,19 @@ func (allocator *allocator) findRun(firstBlock, count int) int {
 }
 
 // findFree returns a run of at least minCount free blocks, preferably from startBlock on. It extends past the
-// file's end only if no other exists.
+// limit only if no other exists.
 func (allocator *allocator) findFree(startBlock, minCount int) (firstBlock, count int) {
-	if firstBlock = allocator.findRun(startBlock, minCount); firstBlock+minCount > allocator.getBlockCount() {
+	if firstBlock = allocator.findRun(startBlock, minCount); firstBlock+minCount > allocator.limit {
 		firstBlock = allocator.findRun(0, minCount)
 	}
+	count = math.MaxInt32
 	if endBlock, isBounded := allocator.isUsed.NextSet(uint(firstBlock)); isBounded {
-		return firstBlock, int(endBlock) - firstBlock
+		count = int(endBlock) - firstBlock
 	}
-	if count = allocator.getBlockCount() - firstBlock; count >= minCount {
-		return firstBlock, count
+	if firstBlock+minCount <= allocator.limit {
+		count = min(count, allocator.limit-firstBlock)
 	}
-	return firstBlock, math.MaxInt32
+	return firstBlock, count
 }
 
 func (allocator *allocator) retain(firstBlock, endBlock int) {
@@ -58,6 +70,8 @@ func (allocator *allocator) retain(firstBlock, endBlock int) {
 		switch allocator.referenceCounts[block] {
 		case 0:
 			allocator.isUsed.Set(uint(block))
+			allocator.isHole.Clear(uint(block))
+			allocator.epochs[block] = allocator.writeEpoch
 			allocator.usedCount++
 		case math.MaxUint16:
 			panic(fmt.Sprintf("the reference count of block %d overflows", block))

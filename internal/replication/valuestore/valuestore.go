@@ -1,5 +1,6 @@
 // Package valuestore keeps large values in one file. Each is written once, and
-// never moved: the blocks of a released value are reused in place.
+// never moved: the blocks of a released value are reused in place, or
+// returned to the file system.
 //
 // The file has no index of its own. Whoever stores a [Reference] durably retains
 // it again after a restart, and every other block is then free. So the callers must:
@@ -27,18 +28,20 @@ const (
 	writeBytes = 1<<20 + 64<<10
 	// cacheBytes holds the values of about the last second under the consortium's load.
 	cacheBytes = 48 << 20
-	// The file grows by 1/growthDivisor of its size.
+	// The part of the file that writes use grows by 1/growthDivisor of its size.
 	growthDivisor = 8
 )
 
 var writeBuffers = sync.Pool{New: func() any { return (*[writeBytes]byte)(blockfile.Allocate(writeBytes)) }}
 
-// Store is safe for concurrent use. No lock is held during I/O: a block is
+// Store is safe for concurrent use. Only a truncation excludes other I/O: a block is
 // written only by the Write that allocated it, and read only under a reference.
 type Store struct {
 	file       blockfile.File
 	blockBytes int
 
+	// resizeMutex is held for reading during each Write, and for writing while the file is truncated.
+	resizeMutex sync.RWMutex
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	blocks allocator
@@ -58,6 +61,7 @@ func Open(directory blockfile.Directory) (*Store, error) {
 	store := &Store{file: file, blockBytes: directory.GetBlockBytes()}
 	size, sizeErr := file.GetSize()
 	store.blocks.grow(int(size / int64(store.blockBytes)))
+	store.blocks.limit = store.blocks.getBlockCount()
 	store.cache, err = simplelru.NewLRU(math.MaxInt, func(_ Reference, value []byte) { store.cachedBytes -= len(value) })
 	if err := errors.Join(err, sizeErr, directory.Sync()); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -96,6 +100,22 @@ func (store *Store) Retain(reference Reference) {
 	store.blocks.retain(store.getBlocks(reference))
 }
 
+// EndWriteEpoch returns a number that is at least the write epoch of every value so far, and below that of every later one.
+func (store *Store) EndWriteEpoch() uint32 {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.blocks.writeEpoch++
+	return store.blocks.writeEpoch - 1
+}
+
+// GetWriteEpoch returns the epoch in which the value of a retained reference was written or restored.
+func (store *Store) GetWriteEpoch(reference Reference) uint32 {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	firstBlock, _ := store.getBlocks(reference)
+	return store.blocks.epochs[firstBlock]
+}
+
 // Release removes references.
 func (store *Store) Release(references ...Reference) {
 	store.mutex.Lock()
@@ -123,6 +143,8 @@ func (store *Store) writeValues(values [][]byte, nextBlock *int, pause func()) (
 	if len(values) == 0 {
 		return nil, nil
 	}
+	store.resizeMutex.RLock()
+	defer store.resizeMutex.RUnlock()
 	buffer := writeBuffers.Get().(*[writeBytes]byte)
 	defer writeBuffers.Put(buffer)
 	references := make([]Reference, len(values))
@@ -166,14 +188,17 @@ func (store *Store) allocateRun(references []Reference, nextBlock *int) (valueCo
 		store.blocks.retain(store.getBlocks(*reference))
 	}
 	_, endBlock := store.getBlocks(references[valueCount-1])
-	grownBlockCount := endBlock + endBlock/growthDivisor
-	if *nextBlock = endBlock; endBlock <= fileBlockCount {
-		store.mutex.Unlock()
+	if *nextBlock = endBlock; endBlock > store.blocks.limit {
+		store.blocks.limit = endBlock + endBlock/growthDivisor
+	}
+	store.blocks.peakCount = max(store.blocks.peakCount, store.blocks.usedCount)
+	limit := store.blocks.limit
+	store.blocks.grow(limit)
+	store.mutex.Unlock()
+	if limit <= fileBlockCount {
 		return valueCount, nil
 	}
-	store.blocks.grow(grownBlockCount)
-	store.mutex.Unlock()
-	return valueCount, store.file.Reserve(int64(grownBlockCount) * blockBytes)
+	return valueCount, store.file.Reserve(int64(limit) * blockBytes)
 }
 
 // writeRun writes values consecutively from offset, through buffer.

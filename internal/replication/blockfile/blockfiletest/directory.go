@@ -162,6 +162,17 @@ func (file *file) Reserve(size int64) error {
 	return nil
 }
 
+func (file *file) Discard(offset, length int64) error {
+	clear(file.sectors[offset/sectorBytes:][:length/sectorBytes])
+	return nil
+}
+
+func (file *file) Truncate(size int64) error {
+	file.sectors = file.sectors[:size/sectorBytes]
+	file.unsynced = slices.DeleteFunc(file.unsynced, func(write sectorWrite) bool { return write.index >= len(file.sectors) })
+	return nil
+}
+
 func (file *file) Sync() error {
 	file.directory.startSync()
 	file.unsynced = file.unsynced[:0]

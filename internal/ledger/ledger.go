@@ -60,7 +60,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
-	"github.com/pomona-consortium/pomona/internal/ops/cpuusage"
 	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/ops/timerslack"
@@ -343,9 +342,8 @@ func openHost(
 			}
 			return nodeID, nil
 		},
-		AddHeaders:         placements.SetLedgerHeader,
-		MeasureUtilization: cpuusage.NewMeter().MeasureUtilization,
-		Logger:             logger,
+		AddHeaders: placements.SetLedgerHeader,
+		Logger:     logger,
 	})
 }
 

@@ -168,8 +168,6 @@ func (cluster *testCluster) getConfig(nodeID uint64) replication.Config {
 		StorageConfig: cluster.getStorageConfig(nodeID),
 		Limits:        cluster.limits,
 		Logger:        slog.New(slog.NewTextHandler(cluster.t.Output(), nil)).With("node", nodeID),
-		// The loop of each odd node is paced.
-		MeasureUtilization: func() float64 { return float64(nodeID % 2) },
 		GetOpenFunc: func(uint32) statestore.OpenFunc {
 			return func(store statestore.Store) (statestore.StateMachine, error) {
 				node.store.Store(&store)

@@ -32,6 +32,17 @@ func (host *Host) SendDatagram(nodeID uint64, payload []byte) {
 	host.loop.requestPass()
 }
 
+// RunInOnePass calls start, whose calls of StartProposal and StartQuery then usually share one sync, and one write to each
+// peer. Other requests are delayed meanwhile, by up to a tick, so start should not wait.
+func (host *Host) RunInOnePass(start func()) {
+	loop := host.loop
+	loop.posterCount.Add(1)
+	start()
+	if loop.posterCount.Add(-1); loop.isAwaitingPoster.Swap(false) {
+		loop.requestPass()
+	}
+}
+
 // StartProposal is like [Host.Propose], but passes the result to done, which must not block. It drops a command
 // that is still queued at deadline, unless that is zero. If the replica stops, done may never be called.
 // StartProposal never waits: if the mailbox of the loop is full, the result is an [ErrOverloaded].

@@ -14,13 +14,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pomona-consortium/pomona/internal/replication/latency"
 	"github.com/pomona-consortium/pomona/internal/replication/network"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
+
+// spareInterval is the time between two checks that the log has a spare segment.
+const spareInterval = 200 * time.Millisecond
 
 var errClosed = errors.New("host is closed")
 
@@ -31,10 +33,8 @@ type Host struct {
 	network                        *network.Network
 	loop                           *loop
 	leaderWorkers, followerWorkers workerPool
-	pacer                          pacer
-	syncLatency                    *latency.Estimator
 	syncCount                      *atomic.Uint64
-	probes                         probeSchedule
+	syncs                          syncMeter
 	writes                         writeMeter
 	retentionTotal                 replica.RetentionTotal
 	closed                         chan struct{}
@@ -67,12 +67,11 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	host := &Host{
-		config:      config,
-		directory:   directory,
-		syncLatency: latency.NewEstimator(time.Now()),
-		syncCount:   syncCount,
-		closed:      make(chan struct{}),
-		runners:     map[uint32]*runner{},
+		config:    config,
+		directory: directory,
+		syncCount: syncCount,
+		closed:    make(chan struct{}),
+		runners:   map[uint32]*runner{},
 	}
 	host.network = network.New(network.Config{
 		NodeID:           config.NodeID,
@@ -81,18 +80,14 @@ func Open(config Config) (*Host, error) {
 		Dial:             config.Dial,
 		AuthenticatePeer: config.AuthenticatePeer,
 		AddHeaders:       config.AddHeaders,
-		Deliver:          host.deliverMessage,
+		Deliver:          host.deliverMessages,
 		Logger:           config.Logger,
 	})
 	host.loop = newLoop(host)
 	host.startGoroutine(host.loop.run)
 	host.startGoroutine(host.loop.writeLog)
-	host.repeatUntilClosed(syncProbeInterval, host.probeDisk)
-	host.repeatUntilClosed(syncProbeInterval, directory.engine.PrepareSpare)
+	host.repeatUntilClosed(spareInterval, directory.engine.PrepareSpare)
 	host.repeatUntilClosed(valuestore.ShrinkInterval, directory.engine.ShrinkValues)
-	if config.MeasureUtilization != nil {
-		host.repeatUntilClosed(pacerUpdateInterval, func() { host.pacer.updateInterval(config.MeasureUtilization()) })
-	}
 	return host, nil
 }
 
@@ -115,11 +110,23 @@ func (host *Host) repeatUntilClosed(interval time.Duration, function func()) {
 	})
 }
 
-func (host *Host) deliverMessage(message *wire.Message) {
-	if payload, isDatagram := message.Body.(wire.Datagram); isDatagram {
-		host.deliverDatagram(message.From, payload)
-	} else if runner, err := host.getRunner(message.GroupID); err == nil {
-		runner.postEvent(nil, event{runner: runner, message: message})
+// deliverMessages keeps what a peer sent in one pass together, so that it takes one pass and one sync here.
+func (host *Host) deliverMessages(messages []*wire.Message) {
+	host.RunInOnePass(func() {
+		messages = slices.DeleteFunc(messages, func(message *wire.Message) bool {
+			payload, isDatagram := message.Body.(wire.Datagram)
+			if isDatagram {
+				host.deliverDatagram(message.From, payload)
+			}
+			return isDatagram
+		})
+	})
+	if len(messages) == 0 {
+		return
+	}
+	select {
+	case host.loop.mailbox <- event{messages: messages}:
+	case <-host.loop.stopped:
 	}
 }
 
@@ -267,4 +274,4 @@ func (host *Host) IsExcused(nodeID uint64) bool {
 }
 
 // GetSyncLatency returns how long a sync of the node's disk currently takes.
-func (host *Host) GetSyncLatency() time.Duration { return host.syncLatency.GetEstimate(time.Now()) }
+func (host *Host) GetSyncLatency() time.Duration { return host.syncs.getLatency(time.Now()) }

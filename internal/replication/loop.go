@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
@@ -19,11 +20,11 @@ const (
 	followerWorkerInterval = 25 * time.Millisecond
 )
 
-// event is a message for a replica, or a function to call on its thread.
+// event is either a function to call on the thread of runner, or messages that arrived together, for any replicas.
 type event struct {
-	runner  *runner
-	message *wire.Message
-	call    func()
+	runner   *runner
+	call     func()
+	messages []*wire.Message
 }
 
 // logBatch is one write of the log, and the events that report it.
@@ -39,10 +40,9 @@ type logBatch struct {
 // that they touched. That makes one log write, one send to each peer and one
 // wake-up of the apply workers, however many groups took part. While a log write is
 // in progress, the flush is left to a later pass. So what arrives during one sync is
-// the next batch: an idle node answers at once, and a busy one batches by itself. While the cores
-// are busy, a [pacer] also spaces the passes by a few milliseconds.
+// the next batch: an idle node answers at once, and a busy one batches by itself.
 //
-// Only the channels are shared. Every other field belongs to the loop's goroutine.
+// Only the channels and the atomic fields are shared. Every other field belongs to the loop's goroutine.
 type loop struct {
 	host    *Host
 	mailbox chan event
@@ -52,13 +52,17 @@ type loop struct {
 	passRequests chan struct{}
 	// stopped is closed when the goroutine has ended.
 	stopped chan struct{}
+	// posterCount counts the calls of [Host.RunInOnePass] in progress. isAwaitingPoster asks the next one that ends for a pass.
+	posterCount      atomic.Int32
+	isAwaitingPoster atomic.Bool
 
 	runners []*runner
 	// touched has the runners with an event since their last flush.
 	touched   []*runner
 	nextBatch logBatch
 	// writeStartTime is zero unless a batch is being written.
-	writeStartTime time.Time
+	writeStartTime, writeEndTime time.Time
+	tickCount                    int64
 }
 
 func newLoop(host *Host) *loop {
@@ -90,27 +94,47 @@ func (loop *loop) run() {
 			if isClosed(loop.host.closed) || isClosed(loop.host.directory.failed) {
 				return
 			}
-			for _, runner := range loop.runners {
-				loop.handleEvent(event{runner: runner, call: runner.core.Tick})
-			}
+			loop.tickRunners()
 		case written := <-loop.logResults:
 			loop.handleWrittenBatch(written)
 		case event := <-loop.mailbox:
-			loop.handleEvent(event)
+			if loop.handleEvent(event); loop.shouldAwaitPoster() {
+				continue
+			}
 		case <-loop.passRequests:
 		}
-		startTime := time.Now()
 		loop.drainMailbox()
 		if isClosed(loop.host.directory.failed) {
 			return
 		}
 		loop.flushRunners()
-		if interval := loop.host.pacer.getPassInterval(); interval > 0 {
-			loop.finishPacedPass(startTime.Add(interval))
-		} else {
-			loop.host.network.Flush()
+		loop.host.network.Flush()
+	}
+}
+
+// tickRunners gives each replica its first tick in the same phase, so that the heartbeats of all groups leave together.
+func (loop *loop) tickRunners() {
+	isInPhase := loop.tickCount%replica.HeartbeatTicks == 0
+	loop.tickCount++
+	for _, runner := range loop.runners {
+		if runner.isTicking = runner.isTicking || isInPhase; runner.isTicking {
+			runner.core.Tick()
+			loop.touchRunner(runner)
 		}
 	}
+	if !isInPhase {
+		loop.host.network.SendPings()
+	}
+}
+
+// shouldAwaitPoster reports whether a caller is still posting events, and will request a pass when it has finished.
+func (loop *loop) shouldAwaitPoster() bool {
+	loop.isAwaitingPoster.Store(true)
+	if loop.posterCount.Load() > 0 {
+		return true
+	}
+	loop.isAwaitingPoster.Store(false)
+	return false
 }
 
 func (loop *loop) requestPass() {
@@ -120,29 +144,8 @@ func (loop *loop) requestPass() {
 	}
 }
 
-// finishPacedPass returns at endTime. It sends after the log write, so that the acknowledgements share the pass's one send.
-func (loop *loop) finishPacedPass(endTime time.Time) {
-	if !loop.writeStartTime.IsZero() {
-		select {
-		case written := <-loop.logResults:
-			loop.handleWrittenBatch(written)
-		case <-time.After(time.Until(endTime)):
-		}
-		loop.drainMailbox()
-		loop.wakeWorkers()
-	}
-	if isClosed(loop.host.directory.failed) {
-		return
-	}
-	loop.host.network.Flush()
-	time.Sleep(time.Until(endTime))
-	if len(loop.touched) > 0 || len(loop.nextBatch.records) > 0 {
-		loop.requestPass()
-	}
-}
-
 func (loop *loop) handleWrittenBatch(written logBatch) {
-	loop.writeStartTime = time.Time{}
+	loop.writeStartTime, loop.writeEndTime = time.Time{}, time.Now()
 	for _, event := range written.events {
 		loop.handleEvent(event)
 	}
@@ -154,22 +157,20 @@ func (loop *loop) drainMailbox() {
 	}
 }
 
-func (loop *loop) wakeWorkers() {
-	loop.host.leaderWorkers.wakeIfQueued(0)
-	loop.host.followerWorkers.wakeIfQueued(followerWorkerInterval)
+func (loop *loop) handleEvent(event event) {
+	if event.runner != nil && !event.runner.isRemoved {
+		event.call()
+		loop.touchRunner(event.runner)
+	}
+	for _, message := range event.messages {
+		if runner, err := loop.host.getRunner(message.GroupID); err == nil && !runner.isRemoved {
+			runner.core.Step(message)
+			loop.touchRunner(runner)
+		}
+	}
 }
 
-func (loop *loop) handleEvent(event event) {
-	loop.host.pacer.eventCount.Add(1)
-	runner := event.runner
-	switch {
-	case runner.isRemoved:
-		return
-	case event.message != nil:
-		runner.core.Step(event.message)
-	default:
-		event.call()
-	}
+func (loop *loop) touchRunner(runner *runner) {
 	if !runner.isTouched {
 		runner.isTouched, loop.touched = true, append(loop.touched, runner)
 	}
@@ -177,7 +178,8 @@ func (loop *loop) handleEvent(event event) {
 
 // flushRunners starts the work that the pass's events made possible, except for sending.
 func (loop *loop) flushRunners() {
-	if loop.writeStartTime.IsZero() || time.Since(loop.writeStartTime) > maxBatchingDelay {
+	now := time.Now()
+	if loop.writeStartTime.IsZero() || now.Sub(loop.writeStartTime) > maxBatchingDelay {
 		for _, runner := range loop.touched {
 			if runner.isTouched = false; !runner.isRemoved {
 				runner.flush()
@@ -186,9 +188,10 @@ func (loop *loop) flushRunners() {
 		clear(loop.touched)
 		loop.touched = loop.touched[:0]
 	}
-	loop.wakeWorkers()
-	if loop.writeStartTime.IsZero() && len(loop.nextBatch.records) > 0 {
-		loop.writeStartTime = time.Now()
+	loop.host.leaderWorkers.wakeIfQueued(0)
+	loop.host.followerWorkers.wakeIfQueued(followerWorkerInterval)
+	if loop.shouldWriteLog(now) {
+		loop.writeStartTime = now
 		// The write counts as a task of each replica, so that [runner.stop] waits for it.
 		for _, event := range loop.nextBatch.events {
 			event.runner.scheduledQueues.Add(1)
@@ -198,9 +201,15 @@ func (loop *loop) flushRunners() {
 	}
 }
 
+func (loop *loop) shouldWriteLog(now time.Time) bool {
+	return loop.writeStartTime.IsZero() && (len(loop.nextBatch.records) > 0 || now.Sub(loop.writeEndTime) >= syncProbeInterval)
+}
+
 func (loop *loop) writeLog() {
 	for batch := range loop.logRequests {
-		loop.host.writeMeasuredBatch(batch)
+		loop.host.syncs.startWrite(time.Now())
+		loop.host.directory.engine.WriteLog(batch.records...)
+		loop.host.syncs.finishWrite(time.Now())
 		for _, event := range batch.events {
 			event.runner.scheduledQueues.Done()
 		}

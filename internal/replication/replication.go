@@ -80,7 +80,7 @@ type StorageConfig struct {
 	FileSystem vfs.FS
 }
 
-// Config configures a [Host]. Only GetBarrierFunc, AddHeaders, MeasureUtilization, Limits and Logger are optional.
+// Config configures a [Host]. Only GetBarrierFunc, AddHeaders, Limits and Logger are optional.
 type Config struct {
 	StorageConfig
 	// GetOpenFunc returns the constructor of a group's state machine. The host
@@ -97,8 +97,6 @@ type Config struct {
 	AuthenticatePeer func(request *http.Request) (nodeID uint64, err error)
 	// AddHeaders extends the header of each request that opens a connection to a peer.
 	AddHeaders func(header http.Header)
-	// MeasureUtilization returns the used fraction of the cores since its last call. Without it, the host never waits for a batch.
-	MeasureUtilization func() float64
 	// Limits applies to each replica. A zero field takes its default.
 	Limits Limits
 	Logger *slog.Logger

@@ -18,8 +18,8 @@ type runner struct {
 	groupID uint32
 	core    *replica.Replica
 	queues  [replica.QueueCount]taskQueue
-	// isTouched and isRemoved belong to the loop.
-	isTouched, isRemoved bool
+	// These flags belong to the loop.
+	isTouched, isTicking, isRemoved bool
 
 	// stopped is closed when the loop has made its last call to core.
 	stopped         chan struct{}
@@ -103,10 +103,7 @@ func (runner *runner) flush() {
 // post queues call for the replica's thread, unless cancel is closed or the
 // replica has stopped. It can also stop before a queued call runs.
 func (runner *runner) post(cancel <-chan struct{}, call func()) bool {
-	return runner.postEvent(cancel, event{runner: runner, call: call})
-}
-
-func (runner *runner) postEvent(cancel <-chan struct{}, event event) bool {
+	event := event{runner: runner, call: call}
 	if isClosed(runner.stopped) || isClosed(cancel) {
 		return false
 	}
@@ -199,8 +196,6 @@ func (runner *runner) GetRoundTrip(nodeID uint64) time.Duration {
 	return runner.host.network.GetRoundTrip(nodeID)
 }
 
-func (runner *runner) GetSyncLatency() time.Duration {
-	return runner.host.syncLatency.GetEstimate(time.Now())
-}
+func (runner *runner) GetSyncLatency() time.Duration { return runner.host.GetSyncLatency() }
 
 func (runner *runner) IsExcused(nodeID uint64) bool { return runner.host.IsExcused(nodeID) }

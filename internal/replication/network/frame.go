@@ -1,6 +1,7 @@
 package network
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -53,6 +54,12 @@ func appendFrame(buffer []byte, frame frame) []byte {
 	}
 	binary.BigEndian.PutUint32(buffer[payloadOffset-4:], uint32(len(buffer)-payloadOffset))
 	return buffer
+}
+
+// hasBufferedFrame reports whether the next readFrame will return without reading the connection.
+func hasBufferedFrame(reader *bufio.Reader) bool {
+	header, _ := reader.Peek(min(frameHeaderBytes, reader.Buffered()))
+	return len(header) == frameHeaderBytes && int64(reader.Buffered()-frameHeaderBytes) >= int64(binary.BigEndian.Uint32(header[1:]))
 }
 
 func readFrame(reader io.Reader, from, to uint64) (frame, error) {

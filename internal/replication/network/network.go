@@ -28,7 +28,8 @@ import (
 const Path = "/raft"
 
 const (
-	pingInterval = 100 * time.Millisecond
+	// PingInterval is how often [Network.SendPings] must be called.
+	PingInterval = 100 * time.Millisecond
 	// idleTimeout is how long an unused peer or connection is kept.
 	idleTimeout = time.Minute
 	// usualSenderCount sizes a list that then needs no allocation.
@@ -44,8 +45,8 @@ type Config struct {
 	AuthenticatePeer func(request *http.Request) (nodeID uint64, err error)
 	// AddHeaders, unless it is nil, extends the header of each upgrade request.
 	AddHeaders func(header http.Header)
-	// Deliver receives each message. Its connection is not read until it returns.
-	Deliver func(message *wire.Message)
+	// Deliver receives the messages that have arrived together, and owns the slice. Their connection is not read until it returns.
+	Deliver func(messages []*wire.Message)
 	Logger  *slog.Logger
 }
 
@@ -81,7 +82,6 @@ type peer struct {
 func New(config Config) *Network {
 	network := &Network{config: config, startTime: time.Now(), peers: map[uint64]*peer{}}
 	network.ctx, network.cancel = context.WithCancel(context.Background())
-	network.goroutines.Go(network.runPings)
 	return network
 }
 
@@ -125,8 +125,12 @@ func (network *Network) Send(message *wire.Message) {
 	} else if message.IsBulk {
 		sender = peer.bulk
 	}
+	network.enqueueFrame(sender, frame{kind: frameMessage, message: message})
+}
+
+func (network *Network) enqueueFrame(sender *sender, frame frame) {
 	network.sentMessageCount.Add(1)
-	sender.enqueue(frame{kind: frameMessage, message: message})
+	sender.enqueue(frame)
 	network.unflushedMutex.Lock()
 	defer network.unflushedMutex.Unlock()
 	if !slices.Contains(network.unflushed, sender) {
@@ -154,27 +158,17 @@ func (network *Network) GetRoundTrip(nodeID uint64) time.Duration {
 // GetSentMessageCount returns the number of messages, pings and pongs that have been queued.
 func (network *Network) GetSentMessageCount() uint64 { return network.sentMessageCount.Load() }
 
-func (network *Network) runPings() {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-network.ctx.Done():
-			return
-		case <-ticker.C:
+// SendPings queues a ping for each peer until the next Flush, so that it shares the write of the heartbeats.
+func (network *Network) SendPings() {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	for nodeID, peer := range network.peers {
+		if peer.idlePingCount++; peer.idlePingCount > int(idleTimeout/PingInterval) {
+			peer.cancel()
+			delete(network.peers, nodeID)
+		} else {
+			network.enqueueFrame(peer.control, frame{kind: framePing, timestamp: time.Since(network.startTime)})
 		}
-		network.mutex.Lock()
-		for nodeID, peer := range network.peers {
-			if peer.idlePingCount++; peer.idlePingCount > int(idleTimeout/pingInterval) {
-				peer.cancel()
-				delete(network.peers, nodeID)
-			} else {
-				network.sentMessageCount.Add(1)
-				peer.control.enqueue(frame{kind: framePing, timestamp: time.Since(network.startTime)})
-				peer.control.flush()
-			}
-		}
-		network.mutex.Unlock()
 	}
 }
 

@@ -22,7 +22,12 @@ import (
 func startReceiver(t *testing.T, authenticationErr error, deliver func(*wire.Message)) Config {
 	logger := slog.New(slog.DiscardHandler)
 	receiver := New(Config{
-		NodeID: 2, DeploymentID: "test", Deliver: deliver, Logger: logger,
+		NodeID: 2, DeploymentID: "test", Logger: logger,
+		Deliver: func(messages []*wire.Message) {
+			for _, message := range messages {
+				deliver(message)
+			}
+		},
 		AuthenticatePeer: func(*http.Request) (uint64, error) { return 1, authenticationErr },
 	})
 	server := httptest.NewServer(receiver)

@@ -131,6 +131,7 @@ func (network *Network) readConnection(connection net.Conn, from uint64) error {
 		return err
 	}
 	reader := bufio.NewReaderSize(&acknowledgingReader{connection: connection}, 16<<10)
+	var messages []*wire.Message
 	for {
 		frame, err := readFrame(reader, from, network.config.NodeID)
 		if err != nil {
@@ -138,9 +139,13 @@ func (network *Network) readConnection(connection net.Conn, from uint64) error {
 		}
 		switch frame.kind {
 		case frameMessage:
-			network.config.Deliver(frame.message)
+			messages = append(messages, frame.message)
 		case framePing, framePong:
 			network.handlePing(from, frame)
+		}
+		if len(messages) > 0 && !hasBufferedFrame(reader) {
+			network.config.Deliver(messages)
+			messages = make([]*wire.Message, 0, len(messages))
 		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	heartbeatTicks = 2
+	// HeartbeatTicks is the interval between a leader's heartbeats, and so between the ticks of its RawNode.
+	HeartbeatTicks = 2
 	// checkQuorumTicks is how long a leader waits for a quorum's responses, and
 	// for a leadership transfer. It exceeds electionTicks because a round trip
 	// must fit in it.
@@ -54,8 +55,8 @@ func (replica *Replica) startRaft() {
 	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        replica.nodeID,
-		ElectionTick:              checkQuorumTicks,
-		HeartbeatTick:             heartbeatTicks,
+		ElectionTick:              checkQuorumTicks / HeartbeatTicks,
+		HeartbeatTick:             1,
 		Storage:                   raftStorage{replica},
 		Applied:                   replica.applied.Index,
 		AsyncStorageWrites:        true,

@@ -197,8 +197,10 @@ func (replica *Replica) Tick() {
 	case replica.recovery != nil:
 		replica.tickRecovery()
 	case replica.isLeader():
-		replica.node.Tick()
-		replica.processReady()
+		if replica.tickCount%HeartbeatTicks == 0 {
+			replica.node.Tick()
+			replica.processReady()
+		}
 		replica.tickHandover()
 	default:
 		replica.tickElection()

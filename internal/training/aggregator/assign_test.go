@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -94,13 +95,13 @@ func TestSharedPatientRotatesAmongClients(t *testing.T) {
 	}
 }
 
-// drawCohort returns each client's patients, among 14M on 4 shards.
+// drawCohort returns each client's patients, among 14M on 16 shards.
 func drawCohort(clientCount, patientsPerClient int) [][]patient.Index {
 	random := rand.New(rand.NewPCG(1, 2))
 	cohort := make([][]patient.Index, clientCount)
 	for client := range cohort {
 		for range patientsPerClient {
-			cohort[client] = append(cohort[client], patient.MakeIndex(random.Uint32N(4), random.Uint32N(3_500_000)))
+			cohort[client] = append(cohort[client], patient.MakeIndex(random.Uint32N(16), random.Uint32N(875_000)))
 		}
 		slices.Sort(cohort[client])
 		cohort[client] = slices.Compact(cohort[client])
@@ -115,7 +116,7 @@ func newPatientLists(cohort [][]patient.Index) (lists []*patientList) {
 	return lists
 }
 
-// The lists span several workers and many calls of claimPatients, and give bitmap containers on every shard.
+// The lists span several workers and many batches of random words, and give bitmap containers on every shard.
 func TestLongListsGiveEachAdmittedPatientToOneClient(t *testing.T) {
 	cohort := drawCohort(22, 100_000)
 	lists, claimed := newPatientLists(cohort), patient.NewSet(cohort[3]...)
@@ -162,12 +163,18 @@ func TestDenseCohortSurvivesEncoding(t *testing.T) {
 	}
 }
 
-// BenchmarkAssignPatients makes both passes over 3.4M namings of 3M patients by 2,000 clients. 1% are denied.
+// BenchmarkAssignPatients makes both passes over 3.4M namings of 3M patients, or a thirtieth of that.
 func BenchmarkAssignPatients(b *testing.B) {
-	lists := newPatientLists(drawCohort(2000, 1700))
-	denied := collectPatients(lists[:20])
-	for b.Loop() {
-		collectPatients(lists)
-		assignPatients(lists, denied)
+	for _, load := range []struct{ clientCount, patientsPerClient, deniedPercent int }{
+		{2000, 1700, 1}, {64, 53_000, 5}, {64, 53_000, 90}, {64, 1800, 5},
+	} {
+		b.Run(fmt.Sprintf("%+v", load), func(b *testing.B) {
+			lists := newPatientLists(drawCohort(load.clientCount, load.patientsPerClient))
+			denied := collectPatients(lists[:load.clientCount*load.deniedPercent/100])
+			for b.Loop() {
+				collectPatients(lists)
+				assignPatients(lists, denied)
+			}
+		})
 	}
 }

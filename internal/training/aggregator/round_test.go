@@ -15,11 +15,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 var threeHospitals = []int{0, 1, 2}

@@ -98,9 +98,7 @@ var defects = []defect{
 		ledgerChecks,
 	},
 	{"patient_in_two_updates", "training/aggregator/assign.go", []string{
-		"claims = append(claims, namings.claimPatients(indexes, random))",
-		"_ = random\nclaims = append(claims, 0)\n" +
-			"for offset, index := range indexes {\nif !denied.Contains(index) {\nclaims[len(claims)-1] |= 1 << offset\n}\n}",
+		"namedBits&^sharedBits", "namedBits",
 	}, []check{benchmarkRun}},
 	{"upload_added_twice", "training/secagg/round.go", []string{
 		"if acceptedIndexes != nil {",

@@ -342,8 +342,10 @@ func openHost(
 			}
 			return nodeID, nil
 		},
-		AddHeaders: placements.SetLedgerHeader,
-		Logger:     logger,
+		AddHeaders:        placements.SetLedgerHeader,
+		Logger:            logger,
+		GetClusterVersion: placements.GetClusterVersion,
+		SameBootDirectory: configuration.Ledger.SameBootDirectory,
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/network"
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
@@ -39,6 +40,8 @@ type Host struct {
 	retentionTotal                 replica.RetentionTotal
 	closed                         chan struct{}
 	goroutines                     sync.WaitGroup
+	// bootPathPrefix is empty unless the host has a SameBootDirectory.
+	bootPathPrefix string
 	// excusedPeers is a set of node IDs.
 	excusedPeers   sync.Map
 	handleDatagram atomic.Pointer[func(senderID uint64, payload []byte)]
@@ -60,6 +63,13 @@ func Open(config Config) (*Host, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Limits = config.Limits.ApplyDefaults()
+	if config.GetClusterVersion == nil {
+		config.GetClusterVersion = func() uint32 { return clusterversion.Current }
+	}
+	bootPathPrefix, err := prepareBootDirectory(config)
+	if err != nil {
+		return nil, err
+	}
 	syncCount, storageConfig := new(atomic.Uint64), config.StorageConfig
 	storageConfig.FileSystem = syncCountingFS{cmp.Or(storageConfig.FileSystem, vfs.Default), syncCount}
 	directory, err := openDirectory(storageConfig, config.Logger)
@@ -72,6 +82,8 @@ func Open(config Config) (*Host, error) {
 		syncCount: syncCount,
 		closed:    make(chan struct{}),
 		runners:   map[uint32]*runner{},
+
+		bootPathPrefix: bootPathPrefix,
 	}
 	host.network = network.New(network.Config{
 		NodeID:           config.NodeID,

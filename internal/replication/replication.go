@@ -80,7 +80,7 @@ type StorageConfig struct {
 	FileSystem vfs.FS
 }
 
-// Config configures a [Host]. Only GetBarrierFunc, AddHeaders, Limits and Logger are optional.
+// Config configures a [Host]. It needs StorageConfig, GetOpenFunc, ResolveAddress, Dial and AuthenticatePeer.
 type Config struct {
 	StorageConfig
 	// GetOpenFunc returns the constructor of a group's state machine. The host
@@ -97,6 +97,10 @@ type Config struct {
 	AuthenticatePeer func(request *http.Request) (nodeID uint64, err error)
 	// AddHeaders extends the header of each request that opens a connection to a peer.
 	AddHeaders func(header http.Header)
+	// GetClusterVersion returns a version that every node supports. If it is nil, that is this binary's.
+	GetClusterVersion func() uint32
+	// SameBootDirectory, if set, holds the replicas' boot records. See [replica.BootStore] for what the operator thereby declares.
+	SameBootDirectory string
 	// Limits applies to each replica. A zero field takes its default.
 	Limits Limits
 	Logger *slog.Logger

@@ -18,6 +18,8 @@ type runner struct {
 	groupID uint32
 	core    *replica.Replica
 	queues  [replica.QueueCount]taskQueue
+	// bootFile is nil unless the host has a SameBootDirectory.
+	bootFile *bootFile
 	// These flags belong to the loop.
 	isTouched, isTicking, isRemoved bool
 
@@ -63,6 +65,7 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 
 		CheckpointJitterPercent: rand.Uint64N(100),
 		RetentionTotal:          &host.retentionTotal,
+		BootStore:               runner.openBootStore(),
 	})
 	runner.core.AddSeedPeers(seedPeers)
 	added := make(chan struct{})
@@ -89,6 +92,7 @@ func (runner *runner) stop() {
 	runner.readersMutex.Lock()
 	defer runner.readersMutex.Unlock()
 	runner.core.Close()
+	runner.bootFile.close()
 }
 
 func (runner *runner) flush() {
@@ -197,5 +201,9 @@ func (runner *runner) GetRoundTrip(nodeID uint64) time.Duration {
 }
 
 func (runner *runner) GetSyncLatency() time.Duration { return runner.host.GetSyncLatency() }
+
+func (runner *runner) IsStopped(uint64) bool { return false }
+
+func (runner *runner) GetClusterVersion() uint32 { return runner.host.config.GetClusterVersion() }
 
 func (runner *runner) IsExcused(nodeID uint64) bool { return runner.host.IsExcused(nodeID) }

@@ -36,6 +36,10 @@ type Ledger struct {
 	Archive *Archive `toml:"archive,omitempty"`
 	// RestoreID names the restore that created the cluster, if any. Only nodes with the same value communicate.
 	RestoreID string `toml:"restore_id,omitempty"`
+	// SameBootDirectory, an absolute path on tmpfs, lets a node whose process has crashed resume with any majority, such as
+	// after a crash of all nodes of which one never returns. It is off by default, because it loses commands if the node's
+	// memory is reverted with its disk. Turn it on where that cannot happen. See journal/absent-voters.md.
+	SameBootDirectory string `toml:"same_boot_directory,omitempty"`
 }
 
 // LedgerNode is one ledger node as its peers see it.

@@ -56,6 +56,10 @@ type Environment interface {
 	// IsExcused reports whether the operator has declared that nodeID will never
 	// run again.
 	IsExcused(nodeID uint64) bool
+	// IsStopped reports whether the machine of nodeID answers that no process is listening. It is a hint.
+	IsStopped(nodeID uint64) bool
+	// GetClusterVersion returns a version that every node supports. It never decreases within an incarnation.
+	GetClusterVersion() uint32
 }
 
 // Config configures a [Replica].
@@ -74,6 +78,8 @@ type Config struct {
 	IsBarrier func(command []byte) bool
 	// RetentionTotal is shared by the replicas of a node. If it is nil, the replica has its own.
 	RetentionTotal *RetentionTotal
+	// BootStore may be nil.
+	BootStore BootStore
 }
 
 // Limits bounds the memory, disk use and restart time of one replica.

@@ -128,7 +128,7 @@ func (replica *Replica) tickElection() {
 	if replica.softState.Lead != 0 && replica.tickCount >= replica.election.leaseEndTick {
 		requireSuccess(replica.node.ForgetLeader())
 	}
-	if replica.tickCount >= replica.election.campaignTick && !replica.isYielding() {
+	if replica.tickCount >= replica.election.campaignTick && !replica.isYielding() && !replica.isAbsent(replica.nodeID) {
 		// A pre-vote changes no term, so it is repeated quickly.
 		replica.election.campaignTick = replica.tickCount + replica.drawTicks(electionTicks/4, electionTicks/4)
 		requireSuccess(replica.node.Campaign())

@@ -85,7 +85,7 @@ func (replica *Replica) findRefusalReason(change *membershipChange, membership w
 	switch {
 	case change.nodeID == 0 || change.nodeID > MaxNodeID:
 		return fmt.Sprintf("a node ID must be between 1 and %d", MaxNodeID)
-	case !replica.canProposeMembership() || membership.RemovedVoter != 0:
+	case !replica.canProposeMembership() || membership.RemovedVoter != 0 || slices.Contains(membership.Absent, replica.nodeID):
 		return "another change of membership or leadership is in progress"
 	case change.kind == PromoteLearner && !slices.Contains(membership.Learners, change.nodeID):
 		return "it is not a learner"
@@ -126,14 +126,15 @@ func (replica *Replica) proposeMembership(changeType raftpb.ConfChangeType, node
 // and receives it only together with the commit of its own removal.
 func (replica *Replica) flushMembership() {
 	if membership := replica.getAppliedMembership(); membership.RemovedVoter != 0 && replica.canProposeMembership() {
-		membership.RemovedVoter = 0
+		membership.Absent, membership.RemovedVoter = excludeNodeID(membership.Absent, membership.RemovedVoter), 0
 		replica.proposeMembership(raftpb.ConfChangeUpdateNode, raft.None, membership)
 	}
 }
 
 func (replica *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	change, membership := decodeMembershipChange(entry)
-	replica.logger.Info("membership changed", "index", membership.Index, "voters", membership.Voters, "learners", membership.Learners)
+	replica.logger.Info("membership changed", "index", membership.Index, "voters", membership.Voters, "learners", membership.Learners,
+		"absent", membership.Absent)
 	if replica.node != nil {
 		replica.node.ApplyConfChange(change)
 	}

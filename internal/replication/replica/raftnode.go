@@ -72,6 +72,7 @@ func (replica *Replica) startRaft() {
 	})
 	requireSuccess(err)
 	replica.node = node
+	replica.saveBootRecord(replica.hardState.Term, replica.log.getLast())
 	replica.startElectionTimer()
 	replica.processReady()
 }
@@ -215,7 +216,11 @@ func (replica *Replica) flushLogWrite() {
 		record := raftlog.Record{GroupID: uint32(replica.group), Entries: write.entries, State: raftlog.State{
 			HardState: replica.hardState, Previous: replica.retention.getDiskStart(), LastIndex: replica.log.getLast().Index,
 		}}
-		done := func() { replica.deliverResponses(node, write.responses) }
+		term, last := replica.hardState.Term, replica.log.getLast()
+		done := func() {
+			replica.saveBootRecord(term, last)
+			replica.deliverResponses(node, write.responses)
+		}
 		if slices.ContainsFunc(write.entries, replica.storage.Log.IsSeparate) {
 			// The other groups must not wait while these entries are written to the value store.
 			replica.submit(QueueLog, func() { replica.storage.WriteLog(record) }, done)

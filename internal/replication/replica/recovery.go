@@ -7,22 +7,27 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
-const recoveryRetryTicks = ticksPerSecond / 5
+const (
+	recoveryRetryTicks = ticksPerSecond / 5
+	// recoverySilenceTicks is how long a recovery awaits a peer that it can do without.
+	recoverySilenceTicks = 3 * recoveryRetryTicks
+)
 
 // recovery finds a log and a term that cover every acknowledgement and vote of
 // this replica's earlier incarnations, which its disk may have lost. Any of
-// three conditions suffices:
+// four conditions suffices:
 //
 //   - Every other voter has replied in two consecutive rounds, as the same
 //     incarnation. Whoever counted an acknowledgement or a vote is among them
 //     and counts no more. One round is not enough: a leader could commit with
 //     this replica's old acknowledgement and a voter that has already replied,
-//     and then lose its own disk before it replies. An excused voter need not
-//     reply, if the others that have a disk are a majority.
+//     and then lose its own disk before it replies. An absent voter (absence.go) need
+//     not reply. Nor need an excused one, if the others that have a disk are a majority.
 //   - A leader has committed a barrier without this replica. No candidate that
 //     holds an old vote can then win, and the barrier's log covers every entry
 //     that can still be committed.
 //   - The previous incarnation stopped cleanly, and its witnesses say so (witness.go).
+//   - The disk covers the record that the earlier incarnations left in the machine's memory (boot.go).
 type recovery struct {
 	// round is zero until the first tick.
 	round uint64
@@ -31,6 +36,8 @@ type recovery struct {
 	previousNonces map[uint64]uint64
 	// The fields below cover all rounds.
 	maxTerm uint64
+	// responseTicks has the time of each peer's last response.
+	responseTicks map[uint64]int64
 	// committed is the newest committed membership.
 	committed wire.Membership
 	// maxLast is the end of the most up-to-date log, and latest its last membership.
@@ -77,19 +84,41 @@ func (replica *Replica) listPossibleLeaders() []uint64 {
 	return excludeNodeID(excludeNodeID(nodeIDs, 0), replica.nodeID)
 }
 
-func (replica *Replica) listRequiredPeers() []uint64 {
-	return slices.DeleteFunc(replica.listPossibleLeaders(), replica.environment.IsExcused)
+// isSilentInRecovery reports whether nodeID has had the time to reply, and has not.
+func (replica *Replica) isSilentInRecovery(nodeID uint64) bool {
+	responseTick, hasResponded := replica.recovery.responseTicks[nodeID]
+	return replica.tickCount-responseTick > recoverySilenceTicks || !hasResponded && replica.environment.IsStopped(nodeID)
 }
 
-// hasStoredMajority reports whether this replica and the peers that have replied, without those whose disks are
-// empty, are a majority of each membership. Otherwise a whole quorum may have committed an entry that none of them has.
-func (replica *Replica) hasStoredMajority() bool {
+// listOmittedPeers returns the silent voters that are absent from every membership that can be in effect. One that
+// answers is awaited, since its log can still repair a group with more old disks than a minority.
+func (replica *Replica) listOmittedPeers() []uint64 {
+	return slices.DeleteFunc(slices.Clone(replica.recovery.committed.Absent), func(nodeID uint64) bool {
+		return nodeID == replica.nodeID || replica.environment.IsExcused(nodeID) || !replica.isSilentInRecovery(nodeID) ||
+			slices.ContainsFunc(replica.recovery.listMemberships(), func(membership wire.Membership) bool {
+				canLead := membership.HasVoter(nodeID) || membership.RemovedVoter == nodeID
+				return canLead && !slices.Contains(replica.listAbsentVoters(membership), nodeID)
+			})
+	})
+}
+
+func (replica *Replica) listRequiredPeers() []uint64 {
+	omittedIDs := replica.listOmittedPeers()
+	return slices.DeleteFunc(replica.listPossibleLeaders(), func(nodeID uint64) bool {
+		return replica.environment.IsExcused(nodeID) || slices.Contains(omittedIDs, nodeID)
+	})
+}
+
+// hasStoredMajority reports whether this replica, the peers that have replied and those of omittedIDs, without those whose disks
+// are empty, are a majority of each membership. Otherwise a whole quorum may have committed an entry that none of them has.
+func (replica *Replica) hasStoredMajority(omittedIDs []uint64) bool {
 	recovery := replica.recovery
 	for _, membership := range recovery.listMemberships() {
 		storedCount := 0
 		for _, nodeID := range membership.Voters {
 			response := recovery.responses[nodeID]
-			if nodeID == replica.nodeID && replica.log.getLast().Index != 0 || response != nil && response.Last.Index != 0 {
+			if nodeID == replica.nodeID && replica.log.getLast().Index != 0 || response != nil && response.Last.Index != 0 ||
+				response == nil && slices.Contains(omittedIDs, nodeID) {
 				storedCount++
 			}
 		}
@@ -114,9 +143,13 @@ func (replica *Replica) tickRecovery() {
 		if replica.evaluateRecovery(); replica.receiver == nil {
 			replica.evaluateWitnesses()
 		}
+		if replica.receiver == nil {
+			replica.evaluateBootRecord()
+		}
 	}
 	if replica.tickCount%(10*ticksPerSecond) == 0 && replica.receiver == nil {
-		replica.logger.Warn("recovery is waiting for peers", "awaited", replica.listAwaitedPeers(), "seeds", replica.seedPeers)
+		replica.logger.Warn("recovery is waiting for peers: start each awaited node, or run 'pomona node excuse NODE --fenced' "+
+			"if it will never run again", "awaited", replica.listAwaitedPeers(), "seeds", replica.seedPeers)
 	}
 }
 
@@ -131,7 +164,8 @@ func (replica *Replica) startRecoveryRound(previousNonces map[uint64]uint64) {
 // may have become leader.
 func (replica *Replica) sendRecoveryRequests() {
 	request := &wire.RecoveryRequest{Nonce: replica.nonce, Round: replica.recovery.round}
-	for _, nodeID := range excludeNodeID(mergeNodeIDs(replica.listRequiredPeers(), replica.seedPeers), replica.nodeID) {
+	recipientIDs := mergeNodeIDs(replica.listRequiredPeers(), replica.listOmittedPeers(), replica.seedPeers)
+	for _, nodeID := range excludeNodeID(recipientIDs, replica.nodeID) {
 		replica.send(nodeID, request)
 	}
 }
@@ -142,7 +176,7 @@ func (replica *Replica) handleRecoveryResponse(from uint64, response *wire.Recov
 		response.Request != (wire.RecoveryRequest{Nonce: replica.nonce, Round: recovery.round}) {
 		return
 	}
-	recovery.responses[from] = response
+	recovery.responses[from], recovery.responseTicks[from] = response, replica.tickCount
 	recovery.maxTerm = max(recovery.maxTerm, response.Term)
 	recovery.noteMemberships(response.Committed, response.Latest, response.Last)
 	if response.HasBarrier {
@@ -158,9 +192,9 @@ func (replica *Replica) evaluateRecovery() {
 	if recovery.committed.Index == 0 || len(replica.listAwaitedPeers()) > 0 {
 		return
 	}
-	requiredPeers := replica.listRequiredPeers()
-	hasExcuse := len(requiredPeers) < len(replica.listPossibleLeaders())
-	if hasExcuse && !replica.hasStoredMajority() {
+	requiredPeers, omittedIDs := replica.listRequiredPeers(), replica.listOmittedPeers()
+	isPartial := len(requiredPeers) < len(replica.listPossibleLeaders())
+	if isPartial && !replica.hasStoredMajority(omittedIDs) {
 		return
 	}
 	nonces := map[uint64]uint64{}
@@ -171,9 +205,13 @@ func (replica *Replica) evaluateRecovery() {
 		replica.startRecoveryRound(nonces)
 		return
 	}
-	recovery.pathCounter = &replica.counters.FullRecoveries
-	if hasExcuse {
+	switch {
+	case len(omittedIDs) > 0:
+		recovery.pathCounter = &replica.counters.PresentRecoveries
+	case isPartial:
 		recovery.pathCounter = &replica.counters.ExcusedRecoveries
+	default:
+		recovery.pathCounter = &replica.counters.FullRecoveries
 	}
 	replica.copyLog(replica.findBestLog())
 }

@@ -32,6 +32,14 @@ type scriptedGroup struct {
 	sent   []*wire.Message
 	// excusedIDs are the nodes for which IsExcused is true.
 	excusedIDs []uint64
+	// stoppedIDs are the nodes for which IsStopped is true.
+	stoppedIDs     []uint64
+	clusterVersion uint32
+}
+
+func (group *scriptedGroup) GetClusterVersion() uint32 { return group.clusterVersion }
+func (group *scriptedGroup) IsStopped(nodeID uint64) bool {
+	return slices.Contains(group.stoppedIDs, nodeID)
 }
 
 func (group *scriptedGroup) Send(message *wire.Message)  { group.sent = append(group.sent, message) }

@@ -37,6 +37,7 @@ type Replica struct {
 	storage       *storage.Engine
 	disk          storage.Disk
 	environment   Environment
+	bootStore     BootStore
 	limits        Limits
 	jitterPercent uint64
 	logger        *slog.Logger
@@ -107,7 +108,8 @@ type peer struct {
 	// comparedNonce is that of the last incarnation for which this replica proposed a hash entry.
 	comparedNonce uint64
 	// stop is nil unless the peer has announced a clean stop.
-	stop *witnessedStop
+	stop   *witnessedStop
+	probes probeState
 
 	// The fields below are from the last accepted Raft message.
 	activeUntilTick int64
@@ -117,12 +119,15 @@ type peer struct {
 
 // Counters counts the uncommon paths that an incarnation has taken.
 type Counters struct {
-	// A recovery ends with replies from all voters, from all but excused ones,
-	// with a barrier, or with the witnesses of a clean stop.
+	// A recovery ends with replies from all voters, from all but excused ones, from all but absent
+	// ones, with a barrier, with the witnesses of a clean stop, or with a boot record.
+	PresentRecoveries, BootRecoveries              uint64
 	FullRecoveries, ExcusedRecoveries              uint64
 	BarrierRecoveries, WitnessedRecoveries         uint64
 	LogCopies, SnapshotInstalls, AbortedTransfers  uint64
 	Checkpoints, SlowHandovers, PreferredHandovers uint64
+	// Absences and Readmissions count the changes of the absent voters that it has proposed.
+	Absences, Readmissions uint64
 	// FencedMessages counts Raft messages from or to an earlier incarnation.
 	FencedMessages uint64
 	// StateMismatches counts the StateHashes for which some peer had another digest.
@@ -138,11 +143,12 @@ func New(config Config) *Replica {
 		storage:       config.Storage,
 		disk:          config.Storage.GetGroupDisk(storage.Group(config.GroupID)),
 		environment:   config.Environment,
+		bootStore:     config.BootStore,
 		limits:        config.Limits,
 		jitterPercent: config.CheckpointJitterPercent,
 		logger:        config.Logger.With("group", config.GroupID),
 		nonce:         config.Environment.DrawRandom(),
-		recovery:      &recovery{},
+		recovery:      &recovery{responseTicks: map[uint64]int64{}},
 
 		retentionTotal: cmp.Or(config.RetentionTotal, &RetentionTotal{}),
 	}
@@ -202,6 +208,7 @@ func (replica *Replica) Tick() {
 			replica.processReady()
 		}
 		replica.tickHandover()
+		replica.tickAbsence()
 	default:
 		replica.tickElection()
 	}
@@ -225,7 +232,7 @@ func (replica *Replica) Step(message *wire.Message) {
 		if message.EchoedToken != sender.issuedToken {
 			replica.counters.FencedMessages++
 			replica.send(sender.nodeID, nil)
-		} else if replica.node != nil {
+		} else if replica.node != nil && !replica.isBarredByAbsence(body) {
 			sender.activeUntilTick = replica.tickCount + electionTicks
 			sender.appliedIndex, sender.latency = message.AppliedIndex, message.Latency
 			replica.stepRaft(body)
@@ -244,6 +251,10 @@ func (replica *Replica) Step(message *wire.Message) {
 		replica.handleStopNotice(sender, *body)
 	case *wire.UnrecoveredStop:
 		sender.noteIncarnation(body.Nonce, true)
+	case *wire.ProbeRequest:
+		replica.handleProbeRequest(sender, body)
+	case *wire.ProbeResponse:
+		replica.handleProbeResponse(sender, body)
 	case *wire.StopReceipt:
 		replica.handleStopReceipt(sender.nodeID, *body)
 	}
@@ -319,7 +330,7 @@ func (replica *Replica) getPeer(nodeID uint64) *peer {
 }
 
 func (replica *Replica) isActive(nodeID uint64) bool {
-	return replica.tickCount < replica.getPeer(nodeID).activeUntilTick
+	return replica.tickCount < replica.getPeer(nodeID).activeUntilTick && !replica.isAbsent(nodeID)
 }
 
 func (replica *Replica) isLeader() bool { return replica.softState.RaftState == raft.StateLeader }

@@ -41,6 +41,8 @@ type Status struct {
 	GroupID          uint32
 	Role             Role
 	Voters, Learners []uint64
+	// Absent are the voters that take part in no quorum until they are readmitted.
+	Absent []uint64
 	// FirstIndex and LastIndex bound the retained log.
 	FirstIndex, LastIndex                      uint64
 	CommitIndex, AppliedIndex, CheckpointIndex uint64
@@ -104,6 +106,7 @@ func (replica *Replica) GetStatus() Status {
 		Role:            replica.getRole(),
 		Voters:          slices.Clone(membership.Voters),
 		Learners:        slices.Clone(membership.Learners),
+		Absent:          slices.Clone(membership.Absent),
 		FirstIndex:      replica.retention.getDiskStart().Index + 1,
 		LastIndex:       replica.log.getLast().Index,
 		CommitIndex:     replica.hardState.CommitIndex,

@@ -11,10 +11,12 @@ import (
 // next incarnation then needs only them to recover, whatever its disk holds. That is safe if no incarnation in between
 // has recovered, and each way of recovering makes some witness drop the notice:
 //
-//   - With replies from all voters, or with this notice: every witness sees that incarnation's request.
+//   - With replies from all present voters, or with this notice: every witness is present, and sees that incarnation's request.
 //   - With a barrier: its leader is a witness, and sees the request, or its quorum includes a witness that accepts
 //     an append from a leader that is no witness.
 //   - In a later membership: the quorum of that change includes a witness.
+//
+// A recovery with a boot record need not reach a witness, so a replica that keeps one leaves no notice.
 //
 // An incarnation that stops cleanly before it has recovered says so, and the witnesses then disregard its requests. It has
 // cast no vote and acknowledged nothing, and never will, so the order of those messages does not matter.
@@ -35,8 +37,8 @@ const (
 type stopAnnouncement struct {
 	// notice has Witnesses once enough voters have sent a challenge.
 	notice wire.StopNotice
-	// voterIDs is the membership of notice, which an installation may since have replaced in the log.
-	voterIDs []uint64
+	// membership is that of notice, which an installation may since have replaced in the log.
+	membership wire.Membership
 	// leaderID is zero, or the voter that must be a witness because its appends would otherwise void the notice.
 	// The replica stops waiting for it at leaderEndTick.
 	leaderID      uint64
@@ -69,7 +71,7 @@ func (replica *Replica) AnnounceStop(done func()) {
 	}
 	membership := replica.log.getLatestMembership()
 	if replica.announcement != nil || replica.comparison.isDiverged || !membership.HasVoter(replica.nodeID) || len(membership.Voters) == 1 ||
-		membership.RemovedVoter != 0 || !replica.isSettledAt(membership.Index) {
+		membership.RemovedVoter != 0 || !replica.isSettledAt(membership.Index) || replica.bootStore != nil {
 		done()
 		return
 	}
@@ -77,7 +79,7 @@ func (replica *Replica) AnnounceStop(done func()) {
 		notice: wire.StopNotice{
 			Nonce: replica.nonce, Term: replica.hardState.Term, Last: replica.log.getLast(), MembershipIndex: membership.Index,
 		},
-		voterIDs: membership.Voters, receiptsByID: map[uint64]wire.StopReceipt{}, done: done, leaderEndTick: replica.tickCount + leaderReceiptTicks,
+		membership: membership, receiptsByID: map[uint64]wire.StopReceipt{}, done: done, leaderEndTick: replica.tickCount + leaderReceiptTicks,
 	}
 	if leaderID := replica.softState.Lead; leaderID != replica.nodeID && membership.HasVoter(leaderID) {
 		replica.announcement.leaderID = leaderID
@@ -109,7 +111,7 @@ func (replica *Replica) sendStopNotices() {
 	announcement := replica.announcement
 	recipientIDs := announcement.notice.Witnesses
 	if recipientIDs == nil {
-		recipientIDs = excludeNodeID(announcement.voterIDs, replica.nodeID)
+		recipientIDs = excludeNodeID(announcement.membership.ListPresentVoters(), replica.nodeID)
 	}
 	for _, nodeID := range recipientIDs {
 		notice := announcement.notice
@@ -129,7 +131,7 @@ func (replica *Replica) handleStopReceipt(from uint64, receipt wire.StopReceipt)
 	}
 	announcement.receiptsByID[from] = receipt
 	// All witnesses must run at the next start, so there are as few as possible. They never change.
-	witnessCount := len(announcement.voterIDs) / 2
+	witnessCount := len(announcement.membership.Voters) / 2
 	witnessIDs := slices.Sorted(maps.Keys(announcement.receiptsByID))
 	leaderIndex := slices.Index(witnessIDs, announcement.leaderID)
 	isLeaderAwaited := announcement.leaderID != 0 && leaderIndex < 0 && replica.tickCount < announcement.leaderEndTick

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,11 +43,21 @@ type Membership struct {
 	// node can still lead until the next membership, which only clears this
 	// field, is committed.
 	RemovedVoter uint64
+	// Absent are those of Voters and RemovedVoter that are counted in no quorum. It needs cluster version 4.
+	Absent []uint64
 }
+
+// absenceMarker starts the encoding of absent voters. No node has this ID.
+const absenceMarker = math.MaxUint64
 
 // HasVoter reports whether nodeID is a voter.
 func (membership Membership) HasVoter(nodeID uint64) bool {
 	return slices.Contains(membership.Voters, nodeID)
+}
+
+// ListPresentVoters returns the voters that are not absent.
+func (membership Membership) ListPresentVoters() []uint64 {
+	return slices.DeleteFunc(slices.Clone(membership.Voters), func(nodeID uint64) bool { return slices.Contains(membership.Absent, nodeID) })
 }
 
 // HasMember reports whether nodeID is a voter or a learner.
@@ -54,20 +65,25 @@ func (membership Membership) HasMember(nodeID uint64) bool {
 	return membership.HasVoter(nodeID) || slices.Contains(membership.Learners, nodeID)
 }
 
-// AppendMembership appends: Index, RemovedVoter, Voters, Learners.
+// AppendMembership appends: Index; absenceMarker and Absent, unless that is empty; RemovedVoter, Voters, Learners.
 func AppendMembership(buffer []byte, membership Membership) []byte {
-	buffer = AppendIntegers(buffer, membership.Index, membership.RemovedVoter)
+	buffer = AppendIntegers(buffer, membership.Index)
+	if len(membership.Absent) > 0 {
+		buffer = appendList(AppendIntegers(buffer, absenceMarker), membership.Absent)
+	}
+	buffer = AppendIntegers(buffer, membership.RemovedVoter)
 	return appendList(appendList(buffer, membership.Voters), membership.Learners)
 }
 
 // ReadMembership reads what [AppendMembership] wrote.
 func (decoder *Decoder) ReadMembership() Membership {
-	return Membership{
-		Index:        decoder.ReadInteger(),
-		RemovedVoter: decoder.ReadInteger(),
-		Voters:       ReadList(decoder, decoder.ReadInteger),
-		Learners:     ReadList(decoder, decoder.ReadInteger),
+	membership := Membership{Index: decoder.ReadInteger(), RemovedVoter: decoder.ReadInteger()}
+	if membership.RemovedVoter == absenceMarker {
+		membership.Absent = ReadList(decoder, decoder.ReadInteger)
+		membership.RemovedVoter = decoder.ReadBounded("removed voter", absenceMarker-1)
 	}
+	membership.Voters, membership.Learners = ReadList(decoder, decoder.ReadInteger), ReadList(decoder, decoder.ReadInteger)
+	return membership
 }
 
 // DecodeMembershipChange decodes an entry of type EntryConfChange. The change's

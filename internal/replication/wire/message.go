@@ -22,8 +22,8 @@ type Message struct {
 	AppliedIndex uint64
 	Latency      time.Duration
 	// Body is a *raftpb.Message, *RecoveryRequest, *RecoveryResponse,
-	// *TransferRequest, *TransferChunk, *StateHash, *StopNotice, *StopReceipt, *UnrecoveredStop or Datagram, or nil
-	// to deliver only IssuedToken.
+	// *TransferRequest, *TransferChunk, *StateHash, *StopNotice, *StopReceipt, *UnrecoveredStop,
+	// *ProbeRequest, *ProbeResponse or Datagram, or nil to deliver only IssuedToken.
 	Body any
 	// IsBulk makes a Raft message take the connection for large entries. It is not encoded.
 	IsBulk bool
@@ -107,6 +107,8 @@ const (
 	// kindWitnessResponse is a RecoveryResponse that ends with a StopNotice.
 	kindWitnessResponse
 	kindUnrecoveredStop
+	kindProbeRequest
+	kindProbeResponse
 )
 
 // EstimateSize returns roughly the memory that message retains, in bytes.
@@ -156,6 +158,10 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		return appendStopNotice(AppendIntegers(buffer, kindStopNotice), body)
 	case *UnrecoveredStop:
 		return AppendIntegers(buffer, kindUnrecoveredStop, body.Nonce)
+	case *ProbeRequest:
+		return appendList(AppendIntegers(buffer, kindProbeRequest), body.Suspects)
+	case *ProbeResponse:
+		return appendList(AppendIntegers(buffer, kindProbeResponse), body.Silent)
 	case *StopReceipt:
 		return AppendIntegers(buffer, kindStopReceipt, body.Nonce, body.Challenge, encodeBool(body.IsConfirmed))
 	case *TransferRequest:
@@ -191,7 +197,7 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		AppliedIndex: decoder.ReadInteger(),
 		Latency:      time.Duration(decoder.ReadBounded("latency", math.MaxUint32)) * time.Millisecond,
 	}
-	switch decoder.ReadBounded("message kind", kindUnrecoveredStop) {
+	switch decoder.ReadBounded("message kind", kindProbeResponse) {
 	case kindRaft:
 		message.Body = decoder.readRaftMessage(from, to)
 	case kindRecoveryRequest:
@@ -205,6 +211,10 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		message.Body = decoder.readStopNotice()
 	case kindUnrecoveredStop:
 		message.Body = &UnrecoveredStop{Nonce: decoder.ReadInteger()}
+	case kindProbeRequest:
+		message.Body = &ProbeRequest{Suspects: ReadList(decoder, decoder.ReadInteger)}
+	case kindProbeResponse:
+		message.Body = &ProbeResponse{Silent: ReadList(decoder, decoder.ReadInteger)}
 	case kindStopReceipt:
 		message.Body = &StopReceipt{Nonce: decoder.ReadInteger(), Challenge: decoder.ReadInteger(), IsConfirmed: decoder.readBool()}
 	case kindTransferRequest:

@@ -62,6 +62,9 @@ func (simulation *Simulation) startFaults() {
 	if simulation.config.HasCleanStops {
 		plan.faults = append(plan.faults, slices.Repeat([]fault{{"clean_stop", (*node).stopCleanly}}, len(plan.faults))...)
 	}
+	if simulation.config.HasOutages {
+		plan.faults = append(plan.faults, slices.Repeat(listOutageFaults(), (len(plan.faults)+2)/3)...)
+	}
 	plan.meanInterval = drawElement(simulation, []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second})
 	plan.targetedProbability = drawElement(simulation, []float64{0, 0.02, 0.1})
 	simulation.repeatDuringFaults(plan.meanInterval, func() {
@@ -71,11 +74,12 @@ func (simulation *Simulation) startFaults() {
 		}
 		simulation.injectFault(target)
 	})
-	simulation.repeatDuringFaults(time.Second, func() {
-		node := drawElement(simulation, simulation.nodes)
-		image, _, _ := node.disk.drawCrashImage(simulation.Random)
-		node.oldImages = append(node.oldImages, image)
-	})
+	simulation.repeatDuringFaults(time.Second, func() { drawElement(simulation, simulation.nodes).copyDisk() })
+}
+
+func (node *node) copyDisk() {
+	image, _, _ := node.disk.drawCrashImage(node.simulation.Random)
+	node.oldImages = append(node.oldImages, image)
 }
 
 func (simulation *Simulation) repeatDuringFaults(meanInterval time.Duration, function func()) {
@@ -143,6 +147,9 @@ func (node *node) crash(duration time.Duration) bool {
 	}
 	node.stop()
 	node.disk = image
+	if node.bootStores != nil && simulation.DrawChance(simulation.outages.rebootProbability) {
+		clear(node.bootStores)
+	}
 	simulation.Schedule(duration, node.start)
 	return true
 }

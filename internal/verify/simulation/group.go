@@ -39,7 +39,11 @@ func (simulation *Simulation) createGroups() {
 		group := &group{simulation: simulation, id: uint32(index), isImpaired: map[uint64]bool{}, leadersByTerm: map[uint64]uint64{}}
 		group.lastRecovered = map[uint64]*simulatedReplica{}
 		group.checker = newChecker(simulation, group.id, open)
-		for _, nodeIndex := range simulation.Random.Perm(len(simulation.nodes))[:simulation.voterCount] {
+		hostCount := len(simulation.nodes)
+		if simulation.config.Stall != nil {
+			hostCount = simulation.voterCount
+		}
+		for _, nodeIndex := range simulation.Random.Perm(hostCount)[:simulation.voterCount] {
 			group.placement = append(group.placement, simulation.nodes[nodeIndex].id)
 		}
 		group.pastPlacements = [][]uint64{group.placement}
@@ -52,7 +56,9 @@ func (simulation *Simulation) createGroups() {
 			}
 		}
 		simulation.groups = append(simulation.groups, group)
-		group.startOperator()
+		if simulation.config.Stall == nil {
+			group.startOperator()
+		}
 	}
 }
 
@@ -119,7 +125,14 @@ func (group *group) observeReplica(observed *simulatedReplica) {
 // several more faults to show.
 func (group *group) checkRecovery(recovered *simulatedReplica) {
 	nodeID, status := recovered.node.id, recovered.core.GetStatus()
-	if status.LastIndex < recovered.minimumLast.Index || status.Term < recovered.minimumLast.Term {
+	if status.Counters.BootRecoveries > 0 {
+		// A boot record shows only that the replica has lost nothing of its own.
+		promised := group.lastRecovered[nodeID].promised
+		if (wire.Position{Index: status.LastIndex, Term: status.Term}).IsBefore(promised) {
+			group.simulation.Fail(fmt.Errorf("group %d: node %d recovered by its boot record to index %d and term %d, but had promised %+v",
+				group.id, nodeID, status.LastIndex, status.Term, promised))
+		}
+	} else if status.LastIndex < recovered.minimumLast.Index || status.Term < recovered.minimumLast.Term {
 		group.simulation.Fail(fmt.Errorf("group %d: node %d recovered to index %d and term %d, expected at least %+v",
 			group.id, nodeID, status.LastIndex, status.Term, recovered.minimumLast))
 	}
@@ -149,7 +162,8 @@ func (group *group) checkConvergence() bool {
 	if group.move != nil || group.findDestroyedMember() != 0 || len(leaders) != 1 {
 		return false
 	}
-	isConverged := group.hashIndex != 0 && slices.Equal(leaders[0].core.GetStatus().Voters, slices.Sorted(slices.Values(group.placement)))
+	status := leaders[0].core.GetStatus()
+	isConverged := group.hashIndex != 0 && slices.Equal(status.Voters, slices.Sorted(slices.Values(group.placement))) && len(status.Absent) == 0
 	leaderHash := leaders[0].core.GetStateHash()
 	var members []*replica.Replica
 	for _, nodeID := range group.placement {

@@ -83,6 +83,10 @@ func classifyMessage(message *wire.Message) string {
 		return "recovery"
 	case *wire.StopReceipt, *wire.UnrecoveredStop:
 		return "stop"
+	case *wire.ProbeResponse:
+		if len(body.Silent) > 0 {
+			return "probe"
+		}
 	case *wire.TransferChunk:
 		if len(body.Pairs) > 0 {
 			return "snapshot"

@@ -21,6 +21,10 @@ type node struct {
 	oldImages []*disk
 	// replicas is indexed by group, and nil while the node is down.
 	replicas []*simulatedReplica
+	// bootStores is indexed by group, and nil for a node that keeps no boot records.
+	bootStores []bootStore
+	// stopTime is when the process last ended.
+	stopTime time.Duration
 	// archiver is nil in a run without an archive.
 	archiver *simulatedArchiver
 	// incarnation increases whenever the process starts or stops.
@@ -51,6 +55,8 @@ type simulatedReplica struct {
 	// minimumLast is what the group had reached when this incarnation started.
 	minimumLast                    wire.Position
 	hasRecovered, hasAnnouncedStop bool
+	// promised has the highest term of a vote or an acknowledgement that this incarnation has sent, and the highest index acknowledged in it.
+	promised wire.Position
 	// hasUnrecoveredSuccessor is true if a later incarnation has stopped cleanly before it recovered.
 	hasUnrecoveredSuccessor bool
 }
@@ -102,6 +108,9 @@ func (node *node) stop() {
 	for groupID := range node.replicas {
 		node.stopReplica(uint32(groupID))
 	}
+	if node.isRunning() {
+		node.stopTime = node.simulation.now
+	}
 	node.incarnation++
 	node.replicas, node.pausedEvents, node.pauseEnd, node.isStopping = nil, nil, 0, false
 }
@@ -117,6 +126,7 @@ func (node *node) startReplica(group *group) {
 		Open:        group.checker.openMachine,
 		IsBarrier:   simulation.getBarrierFunc(group.id),
 		Limits:      simulation.limits,
+		BootStore:   node.getBootStore(group.id),
 		Logger:      simulation.logger.With("node", node.id),
 	})
 	started.core.AddSeedPeers(group.placement)
@@ -135,6 +145,10 @@ func (node *node) stopReplica(groupID uint32) {
 	totals["recovery/all_voters"] += counters.FullRecoveries
 	totals["recovery/barrier"] += counters.BarrierRecoveries
 	totals["recovery/witnessed"] += counters.WitnessedRecoveries
+	totals["recovery/present_voters"] += counters.PresentRecoveries
+	totals["recovery/boot_record"] += counters.BootRecoveries
+	totals["membership/absence"] += counters.Absences
+	totals["membership/readmission"] += counters.Readmissions
 	totals["recovery/excused"] += counters.ExcusedRecoveries
 	totals["recovery/fenced_message"] += counters.FencedMessages
 	totals["transfer/log"] += counters.LogCopies
@@ -218,6 +232,7 @@ func (simulated *simulatedReplica) runOnThread(function func()) {
 }
 
 func (simulated *simulatedReplica) Send(message *wire.Message) {
+	simulated.observeMessage(message)
 	simulated.node.simulation.sendMessage(message)
 }
 
@@ -254,7 +269,7 @@ func (simulated *simulatedReplica) DrawRandom() uint64 {
 func (simulated *simulatedReplica) GetRoundTrip(nodeID uint64) time.Duration {
 	node, peer := simulated.node, simulated.node.simulation.getNode(nodeID)
 	if !peer.isRunning() || peer.isPaused() || node.simulation.isLinkCut(node.id, nodeID) || node.simulation.isLinkCut(nodeID, node.id) {
-		return unresponsiveLatency
+		return peer.getSilence()
 	}
 	return maxMessageDelay + node.getSlowDelay() + peer.getSlowDelay()
 }

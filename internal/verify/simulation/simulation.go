@@ -44,6 +44,10 @@ type Config struct {
 	FaultDuration time.Duration
 	// HasCleanStops makes half of the faults clean stops.
 	HasCleanStops bool
+	// HasOutages makes the replicas record absent voters often, gives most nodes boot records, and adds faults aimed at both.
+	HasOutages bool
+	// Stall, if set, replaces the random faults.
+	Stall *Stall
 	// Archive is nil for groups without one.
 	Archive *ArchiveConfig
 	// Log, if set, receives the faults and the replicas' events.
@@ -86,6 +90,7 @@ type Simulation struct {
 	network   networkState
 	faultPlan faultPlan
 	archive   *archiveState
+	outages   outageState
 	// voterCount is the size of every group, except during a move.
 	voterCount int
 	isHealed   bool
@@ -130,6 +135,9 @@ func Run(config Config) (report Report, err error) {
 
 func (simulation *Simulation) runPhases() {
 	simulation.voterCount = drawElement(simulation, []int{3, 3, 5})
+	if simulation.config.Stall != nil {
+		simulation.voterCount = simulation.config.Stall.VoterCount
+	}
 	simulation.limits = replica.Limits{
 		CheckpointBytes:        drawElement(simulation, []uint64{1 << 10, 4 << 10, 64 << 10}),
 		CheckpointEntryCount:   drawElement(simulation, []uint64{10, 1000}),
@@ -141,6 +149,7 @@ func (simulation *Simulation) runPhases() {
 	}
 	simulation.createNodes()
 	simulation.createGroups()
+	simulation.prepareOutages()
 	if simulation.config.Archive != nil {
 		simulation.createArchive()
 		defer simulation.archive.stopOperations()
@@ -148,7 +157,11 @@ func (simulation *Simulation) runPhases() {
 	for _, node := range simulation.nodes {
 		node.start()
 	}
-	simulation.startFaults()
+	if simulation.config.Stall != nil {
+		simulation.startStall()
+	} else {
+		simulation.startFaults()
+	}
 	simulation.config.Workload.Start(simulation)
 	simulation.runUntil(simulation.config.FaultDuration, func() bool { return false })
 

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -136,6 +137,47 @@ func TestReplicationIsSafeAndLiveUnderCleanStops(t *testing.T) {
 		return config
 	}, "fault/clean_stop fault/empty_disk fault/old_disk fault_during/stop recovery/witnessed membership/member_removed "+
 		"recovery/witnessed_after_unrecovered_stop")
+}
+
+func TestReplicationIsSafeAndLiveUnderOutages(t *testing.T) {
+	checkSeeds(t, func(seed uint64) simulation.Config {
+		config := makeConfig(seed)
+		config.HasOutages, config.HasCleanStops = true, seed%3 == 0
+		return config
+	}, "fault/outage fault/moving_partition fault/old_quorum fault_during/probe membership/absence membership/readmission "+
+		"membership/member_removed recovery/present_voters recovery/boot_record recovery/excused recovery/witnessed")
+}
+
+// Each seed draws one of the stalls, a way to restart, and up to two old or empty disks.
+func TestStallsEndUnattendedAndLoseNothing(t *testing.T) {
+	stalls := []simulation.Stall{
+		{VoterCount: 5, DownCount: 2, RestartCount: 1},
+		{VoterCount: 5, DownCount: 1, RestartCount: 2},
+		{VoterCount: 5, DownCount: 1, RestartCount: 4, IsClean: true},
+		{VoterCount: 5, DownCount: 1, RestartCount: 4},
+		{VoterCount: 5, DownCount: 2, RestartCount: 3},
+		{VoterCount: 3, DownCount: 1, RestartCount: 1},
+		{VoterCount: 3, DownCount: 1, RestartCount: 2},
+	}
+	checkSeeds(t, func(seed uint64) simulation.Config {
+		random := rand.New(rand.NewPCG(seed, 1))
+		config, stall := makeConfig(seed), stalls[random.IntN(len(stalls))]
+		stall.LostDiskCount = random.IntN(min(stall.RestartCount, stall.VoterCount/2) + 1)
+		switch random.IntN(5) {
+		case 0:
+			// The missing machines have been silent for a minute, and the others reboot.
+			stall.Delay, stall.IsSilent, stall.IsReboot, stall.HasBootRecords, stall.MustResume = time.Minute, true, true, seed%2 == 0, true
+		case 1:
+			stall.Delay, stall.MustResume = 5*time.Second, true
+		case 2:
+			stall.HasBootRecords, stall.MustResume = true, stall.LostDiskCount == 0
+		default:
+			// The restart can come before, during or after the record of the absence.
+			stall.Delay, stall.HasBootRecords = time.Duration(random.Int64N(int64(2*time.Second))), seed%2 == 0
+		}
+		config.Stall, config.FaultDuration = &stall, stall.GetDuration()
+		return config
+	}, "stall/resumed stall/waited fault/old_disk fault/empty_disk recovery/present_voters recovery/boot_record")
 }
 
 func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {

@@ -18,8 +18,7 @@ func (node *node) stopCleanly(duration time.Duration) bool {
 	exit := func() {
 		if node.incarnation == incarnation {
 			node.crash(duration)
-			image, _, _ := node.disk.drawCrashImage(simulation.Random)
-			node.oldImages = append(node.oldImages, image)
+			node.copyDisk()
 			// A second stop follows while the next incarnation may still be recovering.
 			if simulation.DrawChance(0.3) {
 				simulation.Schedule(duration+simulation.DrawDuration(0, maxSecondStopDelay), func() {

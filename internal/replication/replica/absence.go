@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/replication/wire"
+)
+
+// A leader records in the membership the voters that no other voter can reach. Such an absent voter is counted in no
+// quorum until a later membership readmits it, so a recovery need not await it.
+//
+// A quorum is still a majority of all voters, and now consists of present ones. A minority of old disks therefore cannot
+// hide an entry or a vote from a recovery that hears every present voter, and that includes a readmission. Both directions
+// take the cautious side of an unfinished change:
+//
+//   - A replica stops counting a voter once its log has the absence, and counts it again once it has applied the readmission.
+//   - A recovery omits a voter only if it is absent from the committed membership and from the latest one.
+//
+// The price is that an absent voter cannot replace a present one that fails before the readmission. So a voter that may still
+// be running is recorded only after maxSilence. spec/recovery.pml is the model, and journal/absent-voters.md has the proofs.
+
+const (
+	// maxSilence is how long a voter that may be running can be unreachable before it is recorded as absent.
+	maxSilence = 30 * time.Second
+	// maxProbedRoundTrip is the round trip, or the silence, above which an absent voter is not probed.
+	maxProbedRoundTrip = 2 * time.Second
+	probeIntervalTicks = ticksPerSecond / 5
+	// probeTimeoutTicks is how long a voter must ignore probes to be reported as silent.
+	probeTimeoutTicks = 2 * probeIntervalTicks
+	// probeExpiryTicks is the age at which a probe or a report no longer describes the present.
+	probeExpiryTicks = ticksPerSecond
+)
+
+// probeState is what a replica knows from probes about one peer.
+type probeState struct {
+	// The peer has answered none of the probes that were sent since unansweredTick. That is known until unansweredEndTick.
+	unansweredTick, unansweredEndTick int64
+	// silentIDs is from the peer's last response, which counts until responseEndTick.
+	silentIDs       []uint64
+	responseEndTick int64
+}
+
+// listAbsentVoters returns the absent voters of membership, or none if excuses leave no majority without them.
+// Every voter then counts and is awaited, which lets the returned ones replace an excused one.
+func (replica *Replica) listAbsentVoters(membership wire.Membership) []uint64 {
+	if len(membership.Absent) == 0 {
+		return nil
+	}
+	presentCount := 0
+	for _, nodeID := range membership.Voters {
+		if !slices.Contains(membership.Absent, nodeID) && !replica.environment.IsExcused(nodeID) {
+			presentCount++
+		}
+	}
+	if presentCount <= len(membership.Voters)/2 {
+		return nil
+	}
+	return membership.Absent
+}
+
+// isAbsent reports whether this replica must count nodeID, which may be its own, in no quorum.
+func (replica *Replica) isAbsent(nodeID uint64) bool {
+	for _, membership := range replica.log.memberships[replica.log.countMemberships(replica.applied.Index)-1:] {
+		if slices.Contains(replica.listAbsentVoters(membership), nodeID) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBarredByAbsence reports whether message would count an absent voter in a quorum. The requests of such a voter
+// pass, because it may lead after a readmission that this replica has not received.
+func (replica *Replica) isBarredByAbsence(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		return !message.GetReject() && replica.isAbsent(message.GetFrom())
+	case raftpb.MsgTimeoutNow:
+		return replica.isAbsent(replica.nodeID)
+	}
+	return false
+}
+
+// isLost reports whether this replica has a reason to record nodeID as absent.
+func (replica *Replica) isLost(nodeID uint64) bool {
+	if replica.environment.IsExcused(nodeID) || replica.environment.GetRoundTrip(nodeID) >= maxSilence {
+		return true
+	}
+	// The successor of a process that has ended needs a quorum of the others to recover, and that quorum can readmit it.
+	// So an early record costs nothing, unless a stop notice or a boot record would let it recover with fewer.
+	stop := replica.getPeer(nodeID).stop
+	hasNotice := stop != nil && len(stop.isUnrecoveredByNonce) == 0
+	return replica.environment.IsStopped(nodeID) && !hasNotice && replica.bootStore == nil
+}
+
+// tickAbsence makes a leader readmit the absent voters that answer, and otherwise record those that no present voter
+// reaches. One entry never does both, so the voters that are present in two consecutive memberships are a majority.
+// It sends nothing unless a voter has been lost or has returned.
+func (replica *Replica) tickAbsence() {
+	if replica.tickCount%probeIntervalTicks != 0 || !replica.canChangeAbsence() {
+		return
+	}
+	membership := replica.getAppliedMembership()
+	var suspectIDs, reporterIDs []uint64
+	for _, nodeID := range membership.Voters {
+		switch {
+		case nodeID == replica.nodeID:
+		case slices.Contains(membership.Absent, nodeID):
+			if !replica.environment.IsStopped(nodeID) && replica.environment.GetRoundTrip(nodeID) < maxProbedRoundTrip {
+				replica.send(nodeID, &wire.ProbeRequest{})
+			}
+		case replica.isLost(nodeID):
+			suspectIDs = append(suspectIDs, nodeID)
+		default:
+			reporterIDs = append(reporterIDs, nodeID)
+		}
+	}
+	if slices.Contains(membership.Absent, replica.nodeID) {
+		replica.readmitVoter(replica.nodeID)
+		return
+	}
+	if len(suspectIDs) == 0 || 1+len(reporterIDs) <= len(membership.Voters)/2 {
+		return
+	}
+	silentIDs := slices.Clone(suspectIDs)
+	for _, nodeID := range reporterIDs {
+		replica.send(nodeID, &wire.ProbeRequest{Suspects: suspectIDs})
+		probes := &replica.getPeer(nodeID).probes
+		silentIDs = slices.DeleteFunc(silentIDs, func(suspectID uint64) bool {
+			return replica.tickCount >= probes.responseEndTick || !slices.Contains(probes.silentIDs, suspectID)
+		})
+	}
+	if len(silentIDs) > 0 {
+		replica.counters.Absences++
+		replica.proposeAbsence(mergeNodeIDs(membership.Absent, silentIDs))
+	}
+}
+
+func (replica *Replica) canChangeAbsence() bool {
+	return replica.canProposeMembership() && replica.getAppliedMembership().RemovedVoter == 0 &&
+		replica.environment.GetClusterVersion() >= clusterversion.Fourth
+}
+
+// readmitVoter does not wait for the voter to catch up: a present voter may lag too.
+func (replica *Replica) readmitVoter(nodeID uint64) {
+	if absentIDs := replica.getAppliedMembership().Absent; slices.Contains(absentIDs, nodeID) && replica.canChangeAbsence() {
+		replica.counters.Readmissions++
+		replica.proposeAbsence(excludeNodeID(absentIDs, nodeID))
+	}
+}
+
+func (replica *Replica) proposeAbsence(absentIDs []uint64) {
+	for _, peer := range replica.peers {
+		peer.probes.silentIDs = nil
+	}
+	membership := replica.getAppliedMembership()
+	membership.Absent = absentIDs
+	replica.proposeMembership(raftpb.ConfChangeUpdateNode, raft.None, membership)
+}
+
+func (replica *Replica) handleProbeRequest(sender *peer, request *wire.ProbeRequest) {
+	response := &wire.ProbeResponse{}
+	for _, nodeID := range request.Suspects {
+		if nodeID == replica.nodeID || !replica.log.getLatestMembership().HasVoter(nodeID) {
+			continue
+		}
+		probes := &replica.getPeer(nodeID).probes
+		if replica.tickCount >= probes.unansweredEndTick {
+			probes.unansweredTick = replica.tickCount
+		}
+		probes.unansweredEndTick = replica.tickCount + probeExpiryTicks
+		replica.send(nodeID, &wire.ProbeRequest{})
+		if replica.tickCount-probes.unansweredTick >= probeTimeoutTicks {
+			response.Silent = append(response.Silent, nodeID)
+		}
+	}
+	replica.send(sender.nodeID, response)
+}
+
+func (replica *Replica) handleProbeResponse(sender *peer, response *wire.ProbeResponse) {
+	sender.probes = probeState{silentIDs: response.Silent, responseEndTick: replica.tickCount + probeExpiryTicks}
+	replica.readmitVoter(sender.nodeID)
+}

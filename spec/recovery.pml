@@ -72,8 +72,8 @@ hidden byte peer, best, highest_term, required;
 #define IS_RUNNING(voter) (!HAS(recovering | excused, voter))
 #define IS_CHANGE_COMMITTED(entry) HAS(committed, change_entry[entry])
 
-/* An absence has no effect if excuses leave no majority without the absent voters. */
-#define IS_SUSPENDED(set) (SIZE(ALL & ~(set) & ~excused) < MAJORITY)
+/* An absence has no effect while another voter is excused. */
+#define IS_SUSPENDED(set) ((excused & ~(set)) != 0)
 #define EFFECTIVE(set) (IS_SUSPENDED(set) -> 0 : (set))
 
 /* The voters that a node with this log counts in no quorum. */

@@ -45,19 +45,14 @@ type probeState struct {
 	responseEndTick int64
 }
 
-// listAbsentVoters returns the absent voters of membership, or none if excuses leave no majority without them.
-// Every voter then counts and is awaited, which lets the returned ones replace an excused one.
+// listAbsentVoters returns the absent voters of membership, or none while another voter is excused. Every voter then
+// counts and is awaited, so that the absent ones can take the place of an excused one.
 func (replica *Replica) listAbsentVoters(membership wire.Membership) []uint64 {
-	if len(membership.Absent) == 0 {
-		return nil
+	isExcusedAndPresent := func(nodeID uint64) bool {
+		return !slices.Contains(membership.Absent, nodeID) && replica.environment.IsExcused(nodeID)
 	}
-	presentCount := 0
-	for _, nodeID := range membership.Voters {
-		if !slices.Contains(membership.Absent, nodeID) && !replica.environment.IsExcused(nodeID) {
-			presentCount++
-		}
-	}
-	if presentCount <= len(membership.Voters)/2 {
+	if len(membership.Absent) == 0 || slices.ContainsFunc(membership.Voters, isExcusedAndPresent) ||
+		membership.RemovedVoter != 0 && isExcusedAndPresent(membership.RemovedVoter) {
 		return nil
 	}
 	return membership.Absent

@@ -25,8 +25,9 @@ type BootStore interface {
 }
 
 // saveBootRecord must be called once term and last are durable, and before a vote or an acknowledgement depends on them.
+// It ignores the writes of a recovering replica, which trims its log too: its disk may be old.
 func (replica *Replica) saveBootRecord(term uint64, last wire.Position) {
-	if replica.bootStore != nil {
+	if replica.bootStore != nil && replica.recovery == nil {
 		replica.bootStore.Save(BootRecord{Term: term, Last: last})
 	}
 }

@@ -98,7 +98,7 @@ func (replica *Replica) findRefusalReason(change *membershipChange, membership w
 	}
 	remainingVoters := excludeNodeID(membership.Voters, change.nodeID)
 	activeCount := 0
-	for _, nodeID := range remainingVoters {
+	for _, nodeID := range excludeNodeID(membership.ListPresentVoters(), change.nodeID) {
 		if nodeID == replica.nodeID || replica.isActive(nodeID) {
 			activeCount++
 		}

@@ -6,6 +6,7 @@ inputs:
       - api/pomona/peer/v1/peer.proto
       - api/pomona/state/v1/decision.proto
       - api/pomona/state/v1/history.proto
+      - api/pomona/state/v1/grant.proto
       - api/pomona/state/v1/shard.proto
       - api/pomona/state/v1/restore.proto
       - api/pomona/v1/outcome.proto

@@ -44,6 +44,10 @@ var studies = map[string]Study{
 }
 
 func (run *run) createStudies(ctx context.Context) error {
+	// Each study may reach every ceiling, so their project needs more than its default share.
+	if _, err := run.operator.UpdateProject(ctx, &pomonav1.UpdateProjectRequest{Name: "operator/admin", Share: 1000}); err != nil {
+		return err
+	}
 	run.record.Studies = maps.Clone(studies)
 	if run.cluster.python != "" {
 		run.record.Studies[pythonStudy] = Study{NoiseMultiplier: 1.5, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01}

@@ -179,6 +179,7 @@ func TestLibraryOnCluster(t *testing.T) {
 		&pomonav1.CreatePolicyRequest{Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5},
 	)
 	testutil.RequireNoError(t, err)
+	testutil.Must(cluster.operator.UpdateProject(t.Context(), &pomonav1.UpdateProjectRequest{Name: "operator/admin", Share: 10}))
 
 	t.Run("enrollment", cluster.testEnrollment)
 	t.Run("direct transaction", cluster.testDirectTransaction)

@@ -55,6 +55,17 @@ func AllowNoisyRounds() StudyOption {
 	return func(request *pomonav1.CreateStudyRequest) { request.AllowNoisyRounds = true }
 }
 
+// InProject names the project that pays for the study. An owner of several projects needs it.
+func InProject(name string) StudyOption {
+	return func(request *pomonav1.CreateStudyRequest) { request.Project = name }
+}
+
+// MaxDeniedFraction pauses the study, uncharged, if more of its cohort than fraction lacks the allowance for a round.
+// fraction is a multiple of 0.05. Without this option the study has no such limit.
+func MaxDeniedFraction(fraction float64) StudyOption {
+	return func(request *pomonav1.CreateStudyRequest) { request.MaxDeniedFraction = fraction }
+}
+
 // SubmitStudy creates a study, and returns what its hospitals must approve. It takes the tensors and
 // the initial weights' hash from initialModel, and does not modify spec.
 func (ledger *Ledger) SubmitStudy(

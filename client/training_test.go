@@ -64,6 +64,7 @@ func TestTrainingResults(t *testing.T) {
 	testutil.Must(cluster.operator.CreatePolicy(t.Context(), &pomonav1.CreatePolicyRequest{
 		Name: policyName, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 9000}, Delta: 1e-5,
 	}))
+	testutil.Must(cluster.operator.UpdateProject(t.Context(), &pomonav1.UpdateProjectRequest{Name: "operator/admin", Share: 1000}))
 	t.Run("empty sum", func(t *testing.T) { cluster.testNoisyRound(t, "empty", "are missing from it") })
 	t.Run("small cohort", func(t *testing.T) { cluster.testNoisyRound(t, "small", "far fewer patients") })
 	t.Run("evaluator", cluster.testEvaluator)

@@ -13,7 +13,7 @@ import (
 
 const (
 	ceilingFlag  = "max-allowance-share"
-	ceilingUsage = "`SHARE` of an allowance that one study or one direct transaction may spend; 1 is no ceiling"
+	ceilingUsage = "`SHARE` of an allowance that one study, personal project or direct transaction may spend; 1 is no ceiling"
 )
 
 type policyResult struct {
@@ -22,13 +22,15 @@ type policyResult struct {
 	Delta             float64    `json:"delta"`
 	Order             uint32     `json:"order"`
 	MaxAllowanceShare float64    `json:"max_allowance_share"`
+	UnlockPerYear     float64    `json:"unlock_per_year"`
+	TransactionFloor  float64    `json:"transaction_floor"`
 	Capacity          renyiValue `json:"capacity"`
 }
 
 func newPolicyResult(policy *pomonav1.Policy) policyResult {
 	return policyResult{
 		policy.GetName(), policy.GetEpsilon(), policy.GetDelta(), policy.GetOrder(),
-		policy.GetMaxAllowanceShare(), renyiValue(policy.GetCapacityUnits()),
+		policy.GetMaxAllowanceShare(), policy.GetUnlockPerYear(), policy.GetTransactionFloor(), renyiValue(policy.GetCapacityUnits()),
 	}
 }
 
@@ -37,6 +39,13 @@ func printPolicies(writer io.Writer, policies ...policyResult) {
 	for _, policy := range policies {
 		fmt.Fprintf(writer, "%s\t%v\t%v\t%d\t%s\t%v\n", policy.Name, policy.Epsilon, policy.Delta, policy.Order,
 			policy.Capacity.formatAsAllowance(), policy.MaxAllowanceShare)
+	}
+	header := "\nPOLICY\tUNLOCK PER YEAR\tTRANSACTION FLOOR\n"
+	for _, policy := range policies {
+		if policy.UnlockPerYear > 0 || policy.TransactionFloor > 0 {
+			fmt.Fprintf(writer, "%s%s\t%v\t%v\n", header, policy.Name, policy.UnlockPerYear, policy.TransactionFloor)
+			header = ""
+		}
 	}
 }
 
@@ -83,29 +92,46 @@ succeeds. 'pomona policy update' changes --max-allowance-share.`,
 }
 
 func (app *application) newPolicyUpdateCommand() *cobra.Command {
-	var ceilingShare float64
+	const unlockFlag, floorFlag = "unlock-per-year", "transaction-floor"
 	command := &cobra.Command{
-		Use:   "update NAME --max-allowance-share SHARE",
-		Short: "Change how much of an allowance one study or transaction may spend",
-		Long: `Change a policy's ceiling: the share of a patient's allowance that one study or one direct transaction may
-spend. A lower ceiling applies to new studies and transactions; existing ones keep their share. A higher
-one applies to existing studies too, up to their own max_allowance_share, until it is lowered again.`,
-		Example: "  pomona policy update standard --max-allowance-share 0.1",
-		Args:    requireArguments("NAME"),
-		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
-			if err := accounting.ValidateAllowanceShare(ceilingShare); err != nil {
-				return newFlagError(err)
-			}
-			request := &pomonav1.UpdatePolicyRequest{Name: arguments[0], MaxAllowanceShare: ceilingShare}
-			response, err := session.UpdatePolicy(ctx, request)
-			if err != nil {
-				return err
-			}
-			return app.printPolicy(response.GetPolicy())
-		}),
+		Use:   "update NAME",
+		Short: "Change how much of an allowance studies and transactions may spend, and how fast",
+		Long: `Change any of three settings, and keep the others.
+
+--max-allowance-share is the ceiling: the share of a patient's allowance that one study, one personal project or one
+direct transaction may spend. A lower ceiling applies to new studies and transactions; existing ones keep their share.
+A higher one applies to existing studies too, as far as their own max_allowance_share and their project allow.
+
+--unlock-per-year paces all projects together. A pool starts empty and fills at this rate, and a new study is queued
+until the pool covers its whole cost. 0 removes the pool, and starts the studies that wait for it.
+
+--transaction-floor keeps the last part of each allowance for studies.`,
+		Example: `  pomona policy update standard --max-allowance-share 0.1
+  pomona policy update standard --unlock-per-year 0.2 --transaction-floor 0.25`,
+		Args: requireArguments("NAME"),
 	}
-	command.Flags().Float64Var(&ceilingShare, ceilingFlag, 0, ceilingUsage)
-	requireFlags(command, ceilingFlag)
+	flags := command.Flags()
+	ceilingShare := flags.Float64(ceilingFlag, 0, ceilingUsage)
+	unlockPerYear := flags.Float64(unlockFlag, 0, "`ALLOWANCES` that all studies together may be granted each year; it may exceed 1")
+	transactionFloor := flags.Float64(floorFlag, 0, "deny a direct transaction to a patient who would have less than this `SHARE` left")
+	command.MarkFlagsOneRequired(ceilingFlag, unlockFlag, floorFlag)
+	command.RunE = app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
+		if err := accounting.ValidateAllowanceShare(*ceilingShare); err != nil && flags.Changed(ceilingFlag) {
+			return newFlagError(err)
+		}
+		request := &pomonav1.UpdatePolicyRequest{Name: arguments[0], MaxAllowanceShare: *ceilingShare}
+		if flags.Changed(unlockFlag) {
+			request.UnlockPerYear = unlockPerYear
+		}
+		if flags.Changed(floorFlag) {
+			request.TransactionFloor = transactionFloor
+		}
+		response, err := session.UpdatePolicy(ctx, request)
+		if err != nil {
+			return err
+		}
+		return app.printPolicy(response.GetPolicy())
+	})
 	return command
 }
 

@@ -100,6 +100,7 @@ func (app *application) newRootCommand() *cobra.Command {
 		app.newPatientsCommand(),
 		app.newPolicyCommand(),
 		app.newPrivacyCommand(),
+		app.newProjectCommand(),
 		app.newRestoreCommand(),
 		app.newStatusCommand(),
 		app.newStudyCommand(),

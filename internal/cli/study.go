@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/study/studyfile"
@@ -21,7 +23,7 @@ import (
 func (app *application) newStudyCommand() *cobra.Command {
 	return newGroupCommand("study", "Plan, create, follow and control studies",
 		app.newStudyCreateCommand(), app.newStudyHashCommand(), app.newStudyPlanCommand(),
-		app.newStudyListCommand(), app.newStudyShowCommand(), app.newStudyWatchCommand(), app.newStudyResultsCommand(),
+		app.newStudyListCommand(), app.newStudyShowCommand(), app.newStudyWatchCommand(), app.newStudyResultsCommand(), app.newStudyReportCommand(),
 		app.newStudyStateCommand("pause", "Start no more rounds until the study is resumed", pomonav1.StudyState_STUDY_STATE_PAUSED),
 		app.newStudyResumeCommand(),
 		app.newStudyStateCommand("stop", "End a study for good; its models stay readable", pomonav1.StudyState_STUDY_STATE_STOPPED))
@@ -42,6 +44,7 @@ type studyResult struct {
 	AllowNoisyRounds  bool   `json:"allow_noisy_rounds"`
 	// WaitsForHospitals means that the study is due, and that no hospital has asked for its first round.
 	WaitsForHospitals bool `json:"waits_for_hospitals,omitempty"`
+	studyAllowance
 	// studyEpsilons and Costs are set by describeStudyWithCosts.
 	*studyEpsilons
 	Costs []policyCost `json:"costs,omitempty"`
@@ -75,7 +78,7 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 		return studyResult{}, fmt.Errorf("study %q: %w", study.GetName(), err)
 	}
 	isDue := study.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING && time.Since(spec.GetStartTime().AsTime()) >= 0
-	return studyResult{
+	result := studyResult{
 		Name:              study.GetName(),
 		Hash:              hex.EncodeToString(spec.Hash[:]),
 		Owner:             study.GetOwner(),
@@ -88,7 +91,17 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 		AllowNoisyRounds:  study.GetAllowNoisyRounds(),
 		spec:              spec,
 		WaitsForHospitals: isDue && study.GetCurrentRound() == 1 && study.GetLatestAttempt() == 0,
-	}, nil
+		studyAllowance:    newStudyAllowance(study),
+	}
+	if isWaitingInQueue(study) {
+		result.State, result.StateReason = "queued", ""
+	}
+	return result, nil
+}
+
+// isWaitingInQueue is false for a queued study that its owner has also paused.
+func isWaitingInQueue(study *pomonav1.Study) bool {
+	return study.GetStateReason() == decision.QueuedReason
 }
 
 func (session *session) describeStudyWithCosts(ctx context.Context, study *pomonav1.Study) (studyResult, error) {
@@ -99,6 +112,7 @@ func (session *session) describeStudyWithCosts(ctx context.Context, study *pomon
 	if result.studyEpsilons, err = computeStudyEpsilons(study, result.spec); err != nil {
 		return result, err
 	}
+	result.addQueueEntry(ctx, session)
 	policies, err := session.fetchVisiblePolicies(ctx)
 	if err != nil {
 		return result, err
@@ -133,6 +147,7 @@ func (result studyResult) printText(writer io.Writer) {
 	if result.AllowNoisyRounds {
 		fmt.Fprintln(writer, "Noisy rounds:\tallowed")
 	}
+	result.studyAllowance.printText(writer)
 }
 
 func (app *application) printStudy(study *pomonav1.Study) error {
@@ -156,6 +171,12 @@ func readStudyFile(path string) (*studyfile.File, *studyspec.Spec, error) {
 func (session *session) createStudy(ctx context.Context, file *studyfile.File, spec *studyspec.Spec) (*pomonav1.CreateStudyResponse, error) {
 	request := &pomonav1.CreateStudyRequest{
 		Spec: spec.StudySpec, InitialWeights: file.InitialModel.EncodeSafetensors(), AllowNoisyRounds: file.AllowNoisyRounds,
+		Project: file.Project, MaxDeniedFraction: file.MaxDeniedFraction,
+	}
+	if hasProjects, err := session.hasProjects(ctx); err != nil {
+		return nil, err
+	} else if hasProjects {
+		request.MaxDeniedFraction = cmp.Or(request.MaxDeniedFraction, studyfile.DefaultMaxDeniedFraction)
 	}
 	response, err := session.CreateStudy(ctx, request)
 	if apierror.GetReason(err) != apierror.Conflict {
@@ -175,6 +196,7 @@ func (app *application) newStudyCreateCommand() *cobra.Command {
 		Use:   "create FILE",
 		Short: "Create the study of a study file",
 		Long: `Create a study, and print the hash that its hospitals approve. Rounds start when their agents join.
+The study takes its whole planned cost from your project, and is refused if that has too little left.
 A study cannot be changed. Repeating the command with the same file succeeds. The smallest file is:
 
   name = "heart"
@@ -212,8 +234,8 @@ func (app *application) newStudyHashCommand() *cobra.Command {
 		Short: "Print the hash by which a hospital approves a study file",
 		Long: `Print the hash by which a hospital approves a study. It needs no cluster.
 
-The hash covers the initial weights' values and every setting except allow_noisy_rounds, defaults
-included. It does not depend on the file's comments, layout or location.`,
+The hash covers the initial weights' values and every setting, defaults included, except allow_noisy_rounds,
+max_denied_fraction and project. It does not depend on the file's comments, layout or location.`,
 		Example: "  pomona study hash heart.toml",
 		Args:    requireArguments("FILE"),
 		RunE: func(_ *cobra.Command, arguments []string) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyfile"
 	"github.com/pomona-consortium/pomona/internal/study/studyplan"
@@ -23,6 +24,8 @@ import (
 
 type planOptions struct {
 	targetEpsilon, delta      float64
+	targetShare               float64
+	policy                    string
 	hospitalCount, cohortSize int
 	isOffline                 bool
 	flags                     *pflag.FlagSet
@@ -41,7 +44,9 @@ type planResult struct {
 	Evaluation      *evaluationPlanResult `json:"evaluation,omitempty"`
 	// Policies is nil without a cluster.
 	Policies []*policyPlanResult `json:"policies"`
-	spec     *studyspec.Spec
+	// Project is absent without a cluster of version 4, and for a caller who cannot create studies and names no project.
+	Project *projectPlan `json:"project,omitempty"`
+	spec    *studyspec.Spec
 	// settings are those of spec before its defaults.
 	settings *pomonav1.StudySpec
 }
@@ -76,10 +81,12 @@ func (app *application) newStudyPlanCommand() *cobra.Command {
 to the clip norm, and the width of an evaluation's intervals. This needs no cluster, and creates nothing.
 
 With a configuration, it also shows for each policy whether the study can finish within its limit: the
-lower of its own max_allowance_share and the policy's.
+lower of its own max_allowance_share and the policy's. It says whether your project can pay for the study, and
+--target-share chooses the noise multiplier for a share of the allowance.
 The operator and auditors also get a forecast of how many enrolled patients would be denied.`,
 		Example: `  pomona study plan heart.toml
-  pomona study plan heart.toml --target-epsilon 1 --delta 1e-4 --cohort-size 900`,
+  pomona study plan heart.toml --target-epsilon 1 --delta 1e-4 --cohort-size 900
+  pomona study plan heart.toml --target-share 0.01`,
 		Args: requireArguments("FILE"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return app.planStudy(command.Context(), arguments[0], options)
@@ -88,16 +95,24 @@ The operator and auditors also get a forecast of how many enrolled patients woul
 	options.flags = command.Flags()
 	options.flags.Float64Var(&options.targetEpsilon, "target-epsilon", 0,
 		"plan with the smallest noise multiplier whose study epsilon is at most `E`")
+	options.flags.Float64Var(&options.targetShare, "target-share", 0,
+		"plan with the smallest noise multiplier at which the study costs at most this `SHARE` of an allowance")
+	options.flags.StringVar(&options.policy, "policy", "", "the `POLICY` whose allowance --target-share means (default: every policy)")
 	options.flags.Float64Var(&options.delta, "delta", defaultStudyDelta, "delta `D` at which the study epsilon is stated")
 	options.flags.IntVar(&options.hospitalCount, "hospitals", 0,
 		"`COUNT` of hospitals that share the clients (default: the manifest's, at most client_count)")
 	options.flags.IntVar(&options.cohortSize, "cohort-size", 0, "expected `COUNT` of patients in a round (default: max_cohort_size)")
 	options.flags.BoolVar(&options.isOffline, "offline", false, "do not contact the cluster")
+	command.MarkFlagsMutuallyExclusive("target-share", "target-epsilon")
+	command.MarkFlagsMutuallyExclusive("target-share", "offline")
 	return command
 }
 
 func (app *application) planStudy(ctx context.Context, path string, options planOptions) error {
-	file, err := readPlannedFile(path, options)
+	if options.flags.Changed("policy") && !options.flags.Changed("target-share") {
+		return newUsageError("--policy requires --target-share")
+	}
+	file, err := app.readPlannedFile(ctx, path, options)
 	if err != nil {
 		return err
 	}
@@ -122,7 +137,7 @@ func (app *application) planStudy(ctx context.Context, path string, options plan
 		return newFlagError(err)
 	}
 	if !options.isOffline {
-		if err := app.planPolicies(ctx, result); err != nil && !errors.Is(err, config.ErrNoPath) {
+		if err := app.planPolicies(ctx, file.Project, result); err != nil && !errors.Is(err, config.ErrNoPath) {
 			return err
 		}
 	}
@@ -141,30 +156,79 @@ func (app *application) planStudy(ctx context.Context, path string, options plan
 	return app.printResult(result, result.printText)
 }
 
-// readPlannedFile reads a study file, and replaces its noise multiplier under --target-epsilon.
-func readPlannedFile(path string, options planOptions) (*studyfile.File, error) {
+// readPlannedFile reads a study file, and replaces its noise multiplier under --target-epsilon or --target-share.
+func (app *application) readPlannedFile(ctx context.Context, path string, options planOptions) (*studyfile.File, error) {
 	file, err := studyfile.Read(path)
-	if err != nil {
+	hasTargetShare := options.flags.Changed("target-share")
+	switch {
+	case err != nil || !hasTargetShare && !options.flags.Changed("target-epsilon"):
+		return file, err
+	case hasTargetShare && accounting.ValidateAllowanceShare(options.targetShare) != nil:
+		return nil, newUsageError("--target-share is %v, expected more than 0 and at most 1", options.targetShare)
+	case !hasTargetShare && !(options.targetEpsilon > 0 && options.targetEpsilon <= math.MaxFloat64):
+		return nil, newUsageError("--target-epsilon is %v, expected a finite value above 0", options.targetEpsilon)
+	}
+	// A provisional value lets BuildSpec validate the settings that the search uses.
+	file.Settings.NoiseMultiplier = cmp.Or(file.Settings.NoiseMultiplier, 1)
+	if _, err := file.BuildSpec(); err != nil {
 		return nil, err
 	}
-	if options.flags.Changed("target-epsilon") {
-		if !(options.targetEpsilon > 0 && options.targetEpsilon <= math.MaxFloat64) {
-			return nil, newUsageError("--target-epsilon is %v, expected a finite value above 0", options.targetEpsilon)
-		}
-		// A provisional value lets BuildSpec validate the settings that the search uses.
-		file.Settings.NoiseMultiplier = cmp.Or(file.Settings.NoiseMultiplier, 1)
-		if _, err := file.BuildSpec(); err != nil {
-			return nil, err
-		}
-		if file.Settings.NoiseMultiplier, err = studyplan.FindNoiseMultiplier(file.Settings, options.targetEpsilon, options.delta); err != nil {
-			return nil, newFlagError(err)
-		}
+	if hasTargetShare {
+		file.Settings.NoiseMultiplier, err = app.findShareNoiseMultiplier(ctx, file.Settings, options)
+		return file, err
+	}
+	if file.Settings.NoiseMultiplier, err = studyplan.FindNoiseMultiplier(file.Settings, options.targetEpsilon, options.delta); err != nil {
+		return nil, newFlagError(err)
 	}
 	return file, nil
 }
 
+// findShareNoiseMultiplier returns the smallest value that meets --target-share under --policy, or under every policy that
+// has any capacity.
+func (app *application) findShareNoiseMultiplier(ctx context.Context, settings *pomonav1.StudySpec, options planOptions) (float64, error) {
+	session, err := app.openSession(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("--target-share needs the cluster's policies: %w", err)
+	}
+	defer session.Close()
+	policies, err := session.fetchPolicies(ctx)
+	if err == nil && options.flags.Changed("policy") {
+		policies = make([]*pomonav1.Policy, 1)
+		policies[0], err = session.findPolicy(ctx, options.policy)
+	}
+	if err != nil {
+		return 0, err
+	}
+	var noiseMultiplier float64
+	for _, policy := range policies {
+		fitting := studyplan.FindFittingNoiseMultiplier(settings, policy, options.targetShare)
+		if policy.GetCapacityUnits() > 0 && fitting <= accounting.MinNoiseMultiplier {
+			return 0, fmt.Errorf("--target-share %v determines no noise_multiplier under policy %q: remove any evaluation.noise_multiplier, "+
+				"or raise the share", options.targetShare, policy.GetName())
+		}
+		noiseMultiplier = max(noiseMultiplier, fitting)
+	}
+	if noiseMultiplier == 0 {
+		return 0, errors.New("--target-share needs a policy with an allowance: the operator runs 'pomona policy create' first")
+	}
+	return noiseMultiplier, nil
+}
+
+// planProject returns nil if the cluster has no projects yet, or if no project would pay.
+func (session *session) planProject(ctx context.Context, name string, spec *studyspec.Spec, policies []*pomonav1.Policy) (*projectPlan, error) {
+	canCreate := session.principal.Role == identity.RoleOperator || session.principal.Role == identity.RoleResearcher
+	if hasProjects, err := session.hasProjects(ctx); !hasProjects || !canCreate && name == "" {
+		return nil, err
+	}
+	response, err := session.GetProject(ctx, &pomonav1.GetProjectRequest{Name: name})
+	if err != nil {
+		return nil, err
+	}
+	return newProjectPlan(response, spec.ComputeGrantUnits(policies, nil), policies), nil
+}
+
 // planPolicies adds to result the parts that need the cluster.
-func (app *application) planPolicies(ctx context.Context, result *planResult) error {
+func (app *application) planPolicies(ctx context.Context, project string, result *planResult) error {
 	session, err := app.openSession(ctx)
 	if err != nil {
 		return err
@@ -172,6 +236,9 @@ func (app *application) planPolicies(ctx context.Context, result *planResult) er
 	defer session.Close()
 	policies, err := session.fetchPolicies(ctx)
 	if err != nil {
+		return err
+	}
+	if result.Project, err = session.planProject(ctx, project, result.spec, policies); err != nil {
 		return err
 	}
 	result.HospitalCount = min(result.HospitalCount, len(session.manifest.Hospitals))
@@ -277,6 +344,9 @@ func (result *planResult) printText(writer io.Writer) {
 		}
 		fmt.Fprintf(writer, "%s\t%s\t%s\t%v\t%s\n", policy.Policy, formatUpperBound(policy.EpsilonAtPolicyOrder),
 			formatAllowanceShare(policy.AllowanceShare), policy.MaxAllowanceShare, verdict)
+	}
+	if result.Project != nil {
+		result.Project.printText(writer)
 	}
 	if result.Policies[0].Forecast != nil {
 		fmt.Fprintln(writer, "\nPOLICY\tPATIENTS\tDENIED IN THE FIRST ROUND\tDENIED IN THE LAST ROUND")

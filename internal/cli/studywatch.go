@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 const (
@@ -27,14 +29,15 @@ func (app *application) newStudyWatchCommand() *cobra.Command {
 		Use:   "watch NAME",
 		Short: "Follow a study's rounds, with the reason for each failed attempt",
 		Long: `Print each attempt of a study as it ends, with the reason if it released no model. With --json each
-line is one object. Researchers see no counts of patients or clients.
+line is one object. Researchers see no counts of patients or clients. They see the fraction of the cohort that is
+denied for lack of allowance, in steps of 5%, whenever it changes.
 
 The command ends when the study does: with exit code 0 if it is complete, and 1 if it is paused or stopped.`,
 		Example: `  pomona study watch heart
   pomona study watch heart --from-round 100 --once --json`,
 		Args: requireArguments("NAME"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
-			watcher := &studyWatcher{app: app, session: session, name: arguments[0], nextRound: firstRound}
+			watcher := &studyWatcher{app: app, session: session, name: arguments[0], nextRound: firstRound, printedPercent: studyspec.DeniedPercentStep}
 			for hasConnected := false; ; hasConnected = true {
 				study, err := watcher.printNewEvents(ctx)
 				switch {
@@ -42,7 +45,7 @@ The command ends when the study does: with exit code 0 if it is complete, and 1 
 					slog.Warn("ledger is unavailable; retrying", "error", formatError(err))
 				case err != nil || isOnce:
 					return err
-				case study.GetReleasePending():
+				case study.GetReleasePending() || isWaitingInQueue(study):
 				case study.GetState() == pomonav1.StudyState_STUDY_STATE_COMPLETE:
 					return nil
 				case study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING:
@@ -67,6 +70,8 @@ type studyWatcher struct {
 	nextRound    uint64
 	nextAttempt  uint32
 	printedState string
+	// printedPercent starts at the first step, which needs no line of its own.
+	printedPercent uint32
 	// hasPrintedNote limits the note on reading an evaluation to the first one.
 	hasPrintedNote bool
 }
@@ -107,8 +112,10 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 	if err := watcher.printEndedAttempts(ctx, study.RoundCount); err != nil {
 		return nil, err
 	}
-	if state := study.formatState(); state != watcher.printedState {
-		watcher.printedState = state
+	percent := response.GetStudy().GetDeniedPercent()
+	if state := study.formatState(); state != watcher.printedState || percent != 0 && percent != watcher.printedPercent {
+		watcher.printedState, watcher.printedPercent = state, cmp.Or(percent, watcher.printedPercent)
+		study.addQueueEntry(ctx, watcher.session)
 		if study.studyEpsilons, err = computeStudyEpsilons(response.GetStudy(), study.spec); err != nil {
 			return nil, err
 		}
@@ -120,6 +127,15 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 			study.Name, study.ChargedRoundCount, study.RoundCount, state)
 		if study.WaitsForHospitals {
 			line += " It waits for " + awaitedApprovalsText + "."
+		}
+		if study.QueuePosition > 0 {
+			line += " Its expected start is " + study.formatStart() + "."
+		}
+		if advice := study.formatAdvice(); advice != "" {
+			line += "\n" + advice
+		}
+		if percent != 0 {
+			line = "Denied for lack of allowance: " + formatDeniedPercent(percent) + ".\n" + line
 		}
 		if study.ChargedRoundCount > 0 {
 			line = "Study epsilon: " + study.formatValues() + ".\n" + line

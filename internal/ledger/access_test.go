@@ -13,6 +13,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -132,6 +133,13 @@ func TestAuditDigestsConfirmAPatientOnlyWithTheSalt(t *testing.T) {
 	checkError(t, getError(hospital.ListAuditRecords(f.ctx, withSalts)), apierror.PermissionDenied, "include_salts")
 	page := testutil.Must(hospital.ListAuditRecords(f.ctx, &pomonav1.ListAuditRecordsRequest{}))
 	salts := testutil.Must(f.NewClient("auditor/carol").ListAuditRecords(f.ctx, withSalts)).Salts
+	// The study's grant enters the log at any time.
+	for position, encoded := range slices.Backward(page.Records) {
+		var record pomonav1.AuditRecord
+		if testutil.RequireNoError(t, proto.Unmarshal(encoded, &record)); restorerecord.IsProjectChange(record.Outcome) {
+			page.Records, salts = slices.Delete(page.Records, position, position+1), slices.Delete(salts, position, position+1)
+		}
+	}
 	if len(page.Records) != 2 || len(page.Salts) != 0 || bytes.Equal(salts[0], salts[1]) {
 		t.Fatalf("page is %v and salts are %x, expected 2 records with distinct, secret salts", page, salts)
 	}

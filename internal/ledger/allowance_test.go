@@ -16,6 +16,14 @@ func (f *fixture) setCeiling(policy string, share float64) {
 	testutil.Must(f.operator.UpdatePolicy(f.ctx, &pomonav1.UpdatePolicyRequest{Name: policy, MaxAllowanceShare: share}))
 }
 
+func (f *fixture) createProject(name string, share float64) {
+	testutil.Must(f.operator.CreateProject(f.ctx, &pomonav1.CreateProjectRequest{Name: name, Owners: []string{"researcher/alice"}, Share: share}))
+}
+
+func (f *fixture) stopStudy(study string) {
+	testutil.Must(f.researcher.SetStudyState(f.ctx, &pomonav1.SetStudyStateRequest{Study: study, State: pomonav1.StudyState_STUDY_STATE_STOPPED}))
+}
+
 // enrollUnderDefaultCeiling creates the policy "default", whose ceiling is just below costUnits, with one patient.
 func (f *fixture) enrollUnderDefaultCeiling() (patient.Token, patient.Index) {
 	request := newPolicyRequest("default", 4*costUnits-1)
@@ -48,6 +56,7 @@ func TestCeilingLimitsStudies(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)
 	// A round costs 0.29 of the capacity, and each study asks for all of it.
+	f.createProject("large", 10)
 	f.setCeiling("standard", 0.6)
 	defer f.startStudy(newStudyRequest("earlier", 4))()
 	f.setCeiling("standard", 0.3)
@@ -67,21 +76,21 @@ func TestCeilingLimitsStudies(t *testing.T) {
 	testutil.Must(f.researcher.CreateStudy(f.ctx, newStudyRequest("later", 4)))
 }
 
-// The ceiling bounds each study, and nothing bounds the sum over one researcher's studies.
 func TestStudiesOfOneResearcherShareTheCeiling(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)
 	// A round costs 0.29 of the capacity, so the ceiling allows one round.
 	f.setCeiling("standard", 0.3)
-	for _, study := range []string{"first", "second", "third"} {
-		defer f.startStudy(newStudyRequest(study, 4))()
-		checkEqual(t, "rounds of "+study, f.runUntilPaused(study, f.indexes[0]), []uint64{1})
-	}
-	f.checkBudget(0, 3*costUnits, 0)
-	if t.Failed() {
-		t.Fatal("the later studies were not charged: if the bug is fixed, make this the expected result and delete the known issue")
-	}
-	t.Skip("expected failure: one researcher's studies spend 0.87 of an allowance under a ceiling of 0.3")
+	defer f.startStudy(newStudyRequest("first", 4))()
+	checkError(t, getError(f.researcher.CreateStudy(f.ctx, newStudyRequest("second", 4))), apierror.InvalidArgument,
+		`it needs 0.3 of the allowance of policy "standard", and project "researcher/alice" has 0 left`)
+	checkEqual(t, "rounds", f.runUntilPaused("first", f.indexes[0]), []uint64{1})
+
+	// What the first study has spent never returns.
+	f.stopStudy("first")
+	checkError(t, getError(f.researcher.CreateStudy(f.ctx, newStudyRequest("second", 4))), apierror.InvalidArgument, "has 0.0142857 left")
+	f.checkBudget(0, costUnits, 0)
+	testutil.Must(f.NewClient("researcher/bob").CreateStudy(f.ctx, newStudyRequest("second", 4)))
 }
 
 func TestCeilingLimitsTransactions(t *testing.T) {

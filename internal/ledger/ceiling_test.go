@@ -23,34 +23,26 @@ import (
 
 func TestLoweredCeilingBindsANodeThatMissedIt(t *testing.T) {
 	t.Parallel()
-	for name, call := range map[string]func(f *fixture) error{
-		"transaction": func(f *fixture) error {
-			_, err := f.hospital.ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(f.tokens[0])))
-			return err
-		},
-		"study": func(f *fixture) error {
-			_, err := f.researcher.CreateStudy(f.ctx, newStudyRequest("study", 4))
-			return err
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, separatedTopology)
-			f.StopNodes(1, shardNodeID)
-			// One release costs 0.29 of the capacity.
-			testutil.Must(f.NewClient("operator/admin", catalogNodeID).UpdatePolicy(f.ctx,
-				&pomonav1.UpdatePolicyRequest{Name: "standard", MaxAllowanceShare: 0.05}))
-			// No running node has the new ceiling in its cache, as if the decision group's had crashed before it wrote the file.
-			f.StopNodes(catalogNodeID, decisionNodeID)
-			getCachePath := func(nodeID uint64) string {
-				return filepath.Join(f.Configs[nodeID-1].Server.DataDirectory, "policies.cache")
-			}
-			testutil.RequireNoError(t, os.WriteFile(getCachePath(decisionNodeID), testutil.Must(os.ReadFile(getCachePath(1))), 0o600))
-			f.StartNodes(1, shardNodeID, decisionNodeID)
-			f.waitForLeadersExceptCatalog()
-			testutil.RequireErrorText(t, call(f), "whose max_allowance_share 0.05 allows")
-		})
+	f := startFixture(t, separatedTopology)
+	f.StopNodes(1, shardNodeID)
+	// One release costs 0.29 of the capacity.
+	testutil.Must(f.NewClient("operator/admin", catalogNodeID).UpdatePolicy(f.ctx,
+		&pomonav1.UpdatePolicyRequest{Name: "standard", MaxAllowanceShare: 0.05}))
+	// No running node has the new ceiling in its cache, as if the decision group's had crashed before it wrote the file.
+	f.StopNodes(catalogNodeID, decisionNodeID)
+	getCachePath := func(nodeID uint64) string {
+		return filepath.Join(f.Configs[nodeID-1].Server.DataDirectory, "policies.cache")
 	}
+	testutil.RequireNoError(t, os.WriteFile(getCachePath(decisionNodeID), testutil.Must(os.ReadFile(getCachePath(1))), 0o600))
+	f.StartNodes(1, shardNodeID, decisionNodeID)
+	f.waitForLeadersExceptCatalog()
+	// A new study needs the catalog for its grant. This client calls node 1, and does not retry.
+	researcher := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "researcher/alice", clusterversion.Third))
+	checkError(t, getError(researcher.CreateStudy(f.ctx, newStudyRequest("study", 4))), apierror.Unavailable, "")
+	const refusal = "whose max_allowance_share 0.05 allows"
+	testutil.RequireErrorText(t, getError(f.hospital.ReserveBudget(f.ctx, newReserveRequest("key", selectTokens(f.tokens[0])))), refusal)
+	f.StartNodes(catalogNodeID)
+	testutil.RequireErrorText(t, getError(f.researcher.CreateStudy(f.ctx, newStudyRequest("study", 4))), refusal)
 }
 
 func TestRaisedCeilingAppliesAtANodeThatMissedIt(t *testing.T) {

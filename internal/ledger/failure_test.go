@@ -231,6 +231,8 @@ func TestBudgetIsProvisionalWhileItsDecisionGroupIsDown(t *testing.T) {
 func TestRoundsNeedNoCatalogAfterARestart(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, separatedTopology)
+	// Only a new study needs the catalog, for its grant.
+	testutil.Must(f.researcher.CreateStudy(f.ctx, newStudyRequest("study", 10)))
 	f.StopNodes(f.ListNodeIDs()...)
 	f.StartNodes(1, shardNodeID, decisionNodeID)
 	f.waitForLeadersExceptCatalog()

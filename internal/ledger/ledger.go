@@ -17,6 +17,7 @@
 // The others work in the background:
 //
 //	settlement        advances a decision group's clock and delivers its decisions
+//	grants            starts, raises and returns the grants of projects
 //	placement         decides which nodes hold each group
 //	membership        follows the placement: starts, moves and deletes replicas
 //	ledgeridentity    keeps a node from serving an emptied, second or replaced ledger

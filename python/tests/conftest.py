@@ -32,4 +32,5 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
         patch.setenv("PATH", str(binary_directory), prepend=os.pathsep)
         with start_cluster("--ledger-nodes", 1, "--shards", 2, "--decision-groups", 1, "--aggregators", 1) as started:
             started.run_command("admin", "policy", "create", "large", "--epsilon", 9000, "--delta", 1e-5)
+            started.run_command("admin", "project", "update", "researcher/researcher", "--share", 1000)
             yield started

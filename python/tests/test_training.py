@@ -418,7 +418,7 @@ def test_trainer_is_told_that_every_patient_is_denied(cluster: DevCluster, caplo
     tokens = [generate_tokens(2) for _ in range(HOSPITAL_COUNT)]
     for hospital, hospital_tokens in enumerate(tokens):
         cluster.enroll_patients(hospital, hospital_tokens, "small")
-    cluster.create_study("denied", {"w": torch.zeros(10)}, SETTINGS)
+    cluster.create_study("denied", {"w": torch.zeros(10)}, {**SETTINGS, "max_denied_fraction": 1})
 
     def list_rounds(hospital: int) -> list[Any]:
         with pomona.open_study("denied", tokens[hospital], socket_path=cluster.get_socket_path(hospital)) as study:

@@ -380,8 +380,12 @@ type JoinRequest struct {
 	// caller has no usable patient, and not because a lookup has failed. Without
 	// it, an empty list delays the skip of the round as an absent client does.
 	HasNoEvaluationPatient bool `protobuf:"varint,6,opt,name=has_no_evaluation_patient,json=hasNoEvaluationPatient,proto3" json:"has_no_evaluation_patient,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The patients whom the caller has left out of patient_list, because its own
+	// account shows too little allowance. Encoded as patient_list is. They count
+	// toward the study's denied_percent, and nothing is reserved for them.
+	ExhaustedPatientList []byte `protobuf:"bytes,90,opt,name=exhausted_patient_list,json=exhaustedPatientList,proto3" json:"exhausted_patient_list,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -454,6 +458,13 @@ func (x *JoinRequest) GetHasNoEvaluationPatient() bool {
 		return x.HasNoEvaluationPatient
 	}
 	return false
+}
+
+func (x *JoinRequest) GetExhaustedPatientList() []byte {
+	if x != nil {
+		return x.ExhaustedPatientList
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -915,7 +926,7 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\n" +
 	"model_file\x18\a \x01(\fR\tmodelFile\x129\n" +
 	"\vlast_commit\x18\b \x01(\v2\x18.pomona.v1.CommitSummaryR\n" +
-	"lastCommit\"\xf0\x01\n" +
+	"lastCommit\"\xa6\x02\n" +
 	"\vJoinRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -924,7 +935,8 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\n" +
 	"signed_key\x18\x04 \x01(\fR\tsignedKey\x12!\n" +
 	"\fpatient_list\x18\x05 \x01(\fR\vpatientList\x129\n" +
-	"\x19has_no_evaluation_patient\x18\x06 \x01(\bR\x16hasNoEvaluationPatient\"\xec\x01\n" +
+	"\x19has_no_evaluation_patient\x18\x06 \x01(\bR\x16hasNoEvaluationPatient\x124\n" +
+	"\x16exhausted_patient_list\x18Z \x01(\fR\x14exhaustedPatientList\"\xec\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x10needs_signed_key\x18\x01 \x01(\bR\x0eneedsSignedKey\x12\x1e\n" +
 	"\n" +

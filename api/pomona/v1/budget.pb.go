@@ -22,7 +22,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Policy is a lifetime allowance. Only its ceiling can change.
+// Policy is a lifetime allowance. Only max_allowance_share, unlock_per_year and
+// transaction_floor can change.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 to 255, in order of creation. Cost lists are indexed by it.
@@ -38,10 +39,15 @@ type Policy struct {
 	MaxAllowanceShare float64 `protobuf:"fixed64,7,opt,name=max_allowance_share,json=maxAllowanceShare,proto3" json:"max_allowance_share,omitempty"`
 	// The ceiling at creation, which studies older than the policy keep.
 	InitialMaxAllowanceShare float64 `protobuf:"fixed64,8,opt,name=initial_max_allowance_share,json=initialMaxAllowanceShare,proto3" json:"initial_max_allowance_share,omitempty"`
-	// The number of changes of the ceiling.
-	UpdateCount   uint64 `protobuf:"varint,9,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of changes.
+	UpdateCount uint64 `protobuf:"varint,9,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
+	// The allowances that enter the pool each year, from which all studies are
+	// granted. Zero means that no study waits.
+	UnlockPerYear float64 `protobuf:"fixed64,10,opt,name=unlock_per_year,json=unlockPerYear,proto3" json:"unlock_per_year,omitempty"`
+	// A direct transaction denies a patient who would have less than this share left.
+	TransactionFloor float64 `protobuf:"fixed64,11,opt,name=transaction_floor,json=transactionFloor,proto3" json:"transaction_floor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -133,6 +139,20 @@ func (x *Policy) GetInitialMaxAllowanceShare() float64 {
 func (x *Policy) GetUpdateCount() uint64 {
 	if x != nil {
 		return x.UpdateCount
+	}
+	return 0
+}
+
+func (x *Policy) GetUnlockPerYear() float64 {
+	if x != nil {
+		return x.UnlockPerYear
+	}
+	return 0
+}
+
+func (x *Policy) GetTransactionFloor() float64 {
+	if x != nil {
+		return x.TransactionFloor
 	}
 	return 0
 }
@@ -356,13 +376,16 @@ func (x *CreatePolicyResponse) GetPolicy() *Policy {
 type UpdatePolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The new ceiling, in (0, 1].
+	// The new ceiling, in (0, 1]. Zero keeps it, if another setting is present.
 	MaxAllowanceShare float64 `protobuf:"fixed64,2,opt,name=max_allowance_share,json=maxAllowanceShare,proto3" json:"max_allowance_share,omitempty"`
 	// Optional and random. A delayed retry with the same value has no effect, so
 	// it cannot undo a later call.
-	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// As in Policy. These need cluster version 4. A pool starts empty.
+	UnlockPerYear    *float64 `protobuf:"fixed64,4,opt,name=unlock_per_year,json=unlockPerYear,proto3,oneof" json:"unlock_per_year,omitempty"`
+	TransactionFloor *float64 `protobuf:"fixed64,5,opt,name=transaction_floor,json=transactionFloor,proto3,oneof" json:"transaction_floor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdatePolicyRequest) Reset() {
@@ -412,6 +435,20 @@ func (x *UpdatePolicyRequest) GetMaxAllowanceShare() float64 {
 func (x *UpdatePolicyRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *UpdatePolicyRequest) GetUnlockPerYear() float64 {
+	if x != nil && x.UnlockPerYear != nil {
+		return *x.UnlockPerYear
+	}
+	return 0
+}
+
+func (x *UpdatePolicyRequest) GetTransactionFloor() float64 {
+	if x != nil && x.TransactionFloor != nil {
+		return *x.TransactionFloor
 	}
 	return 0
 }
@@ -2638,7 +2675,7 @@ var File_pomona_v1_budget_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/budget.proto\x12\tpomona.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\"\xab\x02\n" +
+	"\x16pomona/v1/budget.proto\x12\tpomona.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\"\x80\x03\n" +
 	"\x06Policy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2648,7 +2685,10 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x0ecapacity_units\x18\x06 \x01(\x04R\rcapacityUnits\x12.\n" +
 	"\x13max_allowance_share\x18\a \x01(\x01R\x11maxAllowanceShare\x12=\n" +
 	"\x1binitial_max_allowance_share\x18\b \x01(\x01R\x18initialMaxAllowanceShare\x12!\n" +
-	"\fupdate_count\x18\t \x01(\x04R\vupdateCount\"[\n" +
+	"\fupdate_count\x18\t \x01(\x04R\vupdateCount\x12&\n" +
+	"\x0funlock_per_year\x18\n" +
+	" \x01(\x01R\runlockPerYear\x12+\n" +
+	"\x11transaction_floor\x18\v \x01(\x01R\x10transactionFloor\"[\n" +
 	"\tMechanism\x12)\n" +
 	"\x10noise_multiplier\x18\x01 \x01(\x01R\x0fnoiseMultiplier\x12#\n" +
 	"\rsampling_rate\x18\x02 \x01(\x01R\fsamplingRate\"\xd7\x01\n" +
@@ -2661,12 +2701,16 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x13max_allowance_share\x18\x06 \x01(\x01R\x11maxAllowanceShareB\v\n" +
 	"\tallowance\"A\n" +
 	"\x14CreatePolicyResponse\x12)\n" +
-	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"x\n" +
+	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"\x81\x02\n" +
 	"\x13UpdatePolicyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x13max_allowance_share\x18\x02 \x01(\x01R\x11maxAllowanceShare\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"A\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x12+\n" +
+	"\x0funlock_per_year\x18\x04 \x01(\x01H\x00R\runlockPerYear\x88\x01\x01\x120\n" +
+	"\x11transaction_floor\x18\x05 \x01(\x01H\x01R\x10transactionFloor\x88\x01\x01B\x12\n" +
+	"\x10_unlock_per_yearB\x14\n" +
+	"\x12_transaction_floor\"A\n" +
 	"\x14UpdatePolicyResponse\x12)\n" +
 	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"\x15\n" +
 	"\x13ListPoliciesRequest\"E\n" +
@@ -2922,6 +2966,7 @@ func file_pomona_v1_budget_proto_init() {
 		(*CreatePolicyRequest_Epsilon)(nil),
 		(*CreatePolicyRequest_CapacityUnits)(nil),
 	}
+	file_pomona_v1_budget_proto_msgTypes[4].OneofWrappers = []any{}
 	file_pomona_v1_budget_proto_msgTypes[8].OneofWrappers = []any{}
 	file_pomona_v1_budget_proto_msgTypes[23].OneofWrappers = []any{
 		(*PatientSelection_Tokens)(nil),

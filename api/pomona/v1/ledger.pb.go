@@ -24,7 +24,7 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x8d\"\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x17pomona/v1/project.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xd1$\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
@@ -57,7 +57,12 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\fCommitBudget\x12\x1e.pomona.v1.CommitBudgetRequest\x1a\x1f.pomona.v1.CommitBudgetResponse\x12^\n" +
 	"\x11BatchTransactions\x12#.pomona.v1.BatchTransactionsRequest\x1a$.pomona.v1.BatchTransactionsResponse\x12R\n" +
 	"\rReleaseBudget\x12\x1f.pomona.v1.ReleaseBudgetRequest\x1a .pomona.v1.ReleaseBudgetResponse\x12U\n" +
-	"\x0eGetTransaction\x12 .pomona.v1.GetTransactionRequest\x1a!.pomona.v1.GetTransactionResponse\x12L\n" +
+	"\x0eGetTransaction\x12 .pomona.v1.GetTransactionRequest\x1a!.pomona.v1.GetTransactionResponse\x12R\n" +
+	"\rCreateProject\x12\x1f.pomona.v1.CreateProjectRequest\x1a .pomona.v1.CreateProjectResponse\x12R\n" +
+	"\rUpdateProject\x12\x1f.pomona.v1.UpdateProjectRequest\x1a .pomona.v1.UpdateProjectResponse\x12O\n" +
+	"\fListProjects\x12\x1e.pomona.v1.ListProjectsRequest\x1a\x1f.pomona.v1.ListProjectsResponse\x12I\n" +
+	"\n" +
+	"GetProject\x12\x1c.pomona.v1.GetProjectRequest\x1a\x1d.pomona.v1.GetProjectResponse\x12L\n" +
 	"\vCreateStudy\x12\x1d.pomona.v1.CreateStudyRequest\x1a\x1e.pomona.v1.CreateStudyResponse\x12C\n" +
 	"\bGetStudy\x12\x1a.pomona.v1.GetStudyRequest\x1a\x1b.pomona.v1.GetStudyResponse\x12R\n" +
 	"\rLocateStudies\x12\x1f.pomona.v1.LocateStudiesRequest\x1a .pomona.v1.LocateStudiesResponse\x12L\n" +
@@ -116,79 +121,87 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*BatchTransactionsRequest)(nil),      // 28: pomona.v1.BatchTransactionsRequest
 	(*ReleaseBudgetRequest)(nil),          // 29: pomona.v1.ReleaseBudgetRequest
 	(*GetTransactionRequest)(nil),         // 30: pomona.v1.GetTransactionRequest
-	(*CreateStudyRequest)(nil),            // 31: pomona.v1.CreateStudyRequest
-	(*GetStudyRequest)(nil),               // 32: pomona.v1.GetStudyRequest
-	(*LocateStudiesRequest)(nil),          // 33: pomona.v1.LocateStudiesRequest
-	(*ListStudiesRequest)(nil),            // 34: pomona.v1.ListStudiesRequest
-	(*SetStudyStateRequest)(nil),          // 35: pomona.v1.SetStudyStateRequest
-	(*ListAttemptsRequest)(nil),           // 36: pomona.v1.ListAttemptsRequest
-	(*GetModelRequest)(nil),               // 37: pomona.v1.GetModelRequest
-	(*BatchReadsRequest)(nil),             // 38: pomona.v1.BatchReadsRequest
-	(*ListModelsRequest)(nil),             // 39: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 40: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 41: pomona.v1.ListAuditRecordsRequest
-	(*ListAccessRecordsRequest)(nil),      // 42: pomona.v1.ListAccessRecordsRequest
-	(*GetReceiptRequest)(nil),             // 43: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 44: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 45: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 46: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 47: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 48: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 49: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 50: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 51: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 52: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 53: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 54: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 55: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 56: pomona.v1.ExcuseNodeResponse
-	(*UpdateArchiveResponse)(nil),         // 57: pomona.v1.UpdateArchiveResponse
-	(*GetManifestResponse)(nil),           // 58: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 59: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 60: pomona.v1.CreatePolicyResponse
-	(*UpdatePolicyResponse)(nil),          // 61: pomona.v1.UpdatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 62: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 63: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 64: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 65: pomona.v1.WithdrawConsentResponse
-	(*WithdrawPatientsResponse)(nil),      // 66: pomona.v1.WithdrawPatientsResponse
-	(*MergePatientsResponse)(nil),         // 67: pomona.v1.MergePatientsResponse
-	(*GetPriorSpendResponse)(nil),         // 68: pomona.v1.GetPriorSpendResponse
-	(*CorrectPriorSpendResponse)(nil),     // 69: pomona.v1.CorrectPriorSpendResponse
-	(*ListPriorSpendReviewsResponse)(nil), // 70: pomona.v1.ListPriorSpendReviewsResponse
-	(*GetBudgetResponse)(nil),             // 71: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 72: pomona.v1.ListBudgetsResponse
-	(*ListHospitalBudgetsResponse)(nil),   // 73: pomona.v1.ListHospitalBudgetsResponse
-	(*GetPatientPoliciesResponse)(nil),    // 74: pomona.v1.GetPatientPoliciesResponse
-	(*GetUploadChargeResponse)(nil),       // 75: pomona.v1.GetUploadChargeResponse
-	(*GetAllowanceHistogramResponse)(nil), // 76: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 77: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 78: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 79: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 80: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 81: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 82: pomona.v1.GetTransactionResponse
-	(*CreateStudyResponse)(nil),           // 83: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 84: pomona.v1.GetStudyResponse
-	(*LocateStudiesResponse)(nil),         // 85: pomona.v1.LocateStudiesResponse
-	(*ListStudiesResponse)(nil),           // 86: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 87: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 88: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 89: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 90: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 91: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 92: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 93: pomona.v1.ListAuditRecordsResponse
-	(*ListAccessRecordsResponse)(nil),     // 94: pomona.v1.ListAccessRecordsResponse
-	(*GetReceiptResponse)(nil),            // 95: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 96: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 97: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 98: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 99: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 100: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 101: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 102: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 103: pomona.v1.FailRoundResponse
+	(*CreateProjectRequest)(nil),          // 31: pomona.v1.CreateProjectRequest
+	(*UpdateProjectRequest)(nil),          // 32: pomona.v1.UpdateProjectRequest
+	(*ListProjectsRequest)(nil),           // 33: pomona.v1.ListProjectsRequest
+	(*GetProjectRequest)(nil),             // 34: pomona.v1.GetProjectRequest
+	(*CreateStudyRequest)(nil),            // 35: pomona.v1.CreateStudyRequest
+	(*GetStudyRequest)(nil),               // 36: pomona.v1.GetStudyRequest
+	(*LocateStudiesRequest)(nil),          // 37: pomona.v1.LocateStudiesRequest
+	(*ListStudiesRequest)(nil),            // 38: pomona.v1.ListStudiesRequest
+	(*SetStudyStateRequest)(nil),          // 39: pomona.v1.SetStudyStateRequest
+	(*ListAttemptsRequest)(nil),           // 40: pomona.v1.ListAttemptsRequest
+	(*GetModelRequest)(nil),               // 41: pomona.v1.GetModelRequest
+	(*BatchReadsRequest)(nil),             // 42: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 43: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 44: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 45: pomona.v1.ListAuditRecordsRequest
+	(*ListAccessRecordsRequest)(nil),      // 46: pomona.v1.ListAccessRecordsRequest
+	(*GetReceiptRequest)(nil),             // 47: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 48: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 49: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 50: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 51: pomona.v1.AbortAttemptRequest
+	(*CommitAttemptRequest)(nil),          // 52: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 53: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 54: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 55: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 56: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 57: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 58: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 59: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 60: pomona.v1.ExcuseNodeResponse
+	(*UpdateArchiveResponse)(nil),         // 61: pomona.v1.UpdateArchiveResponse
+	(*GetManifestResponse)(nil),           // 62: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 63: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 64: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 65: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 66: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 67: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 68: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 69: pomona.v1.WithdrawConsentResponse
+	(*WithdrawPatientsResponse)(nil),      // 70: pomona.v1.WithdrawPatientsResponse
+	(*MergePatientsResponse)(nil),         // 71: pomona.v1.MergePatientsResponse
+	(*GetPriorSpendResponse)(nil),         // 72: pomona.v1.GetPriorSpendResponse
+	(*CorrectPriorSpendResponse)(nil),     // 73: pomona.v1.CorrectPriorSpendResponse
+	(*ListPriorSpendReviewsResponse)(nil), // 74: pomona.v1.ListPriorSpendReviewsResponse
+	(*GetBudgetResponse)(nil),             // 75: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 76: pomona.v1.ListBudgetsResponse
+	(*ListHospitalBudgetsResponse)(nil),   // 77: pomona.v1.ListHospitalBudgetsResponse
+	(*GetPatientPoliciesResponse)(nil),    // 78: pomona.v1.GetPatientPoliciesResponse
+	(*GetUploadChargeResponse)(nil),       // 79: pomona.v1.GetUploadChargeResponse
+	(*GetAllowanceHistogramResponse)(nil), // 80: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 81: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 82: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 83: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 84: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 85: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 86: pomona.v1.GetTransactionResponse
+	(*CreateProjectResponse)(nil),         // 87: pomona.v1.CreateProjectResponse
+	(*UpdateProjectResponse)(nil),         // 88: pomona.v1.UpdateProjectResponse
+	(*ListProjectsResponse)(nil),          // 89: pomona.v1.ListProjectsResponse
+	(*GetProjectResponse)(nil),            // 90: pomona.v1.GetProjectResponse
+	(*CreateStudyResponse)(nil),           // 91: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 92: pomona.v1.GetStudyResponse
+	(*LocateStudiesResponse)(nil),         // 93: pomona.v1.LocateStudiesResponse
+	(*ListStudiesResponse)(nil),           // 94: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 95: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 96: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 97: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 98: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 99: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 100: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 101: pomona.v1.ListAuditRecordsResponse
+	(*ListAccessRecordsResponse)(nil),     // 102: pomona.v1.ListAccessRecordsResponse
+	(*GetReceiptResponse)(nil),            // 103: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 104: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 105: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 106: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 107: pomona.v1.AbortAttemptResponse
+	(*CommitAttemptResponse)(nil),         // 108: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 109: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 110: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 111: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,   // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -222,81 +235,89 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	28,  // 28: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
 	29,  // 29: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
 	30,  // 30: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
-	31,  // 31: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
-	32,  // 32: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
-	33,  // 33: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
-	34,  // 34: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
-	35,  // 35: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
-	36,  // 36: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
-	37,  // 37: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	38,  // 38: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
-	39,  // 39: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	40,  // 40: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	41,  // 41: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	42,  // 42: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
-	43,  // 43: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	44,  // 44: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	45,  // 45: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	46,  // 46: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	47,  // 47: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	48,  // 48: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	49,  // 49: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	50,  // 50: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	51,  // 51: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	52,  // 52: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	53,  // 53: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	54,  // 54: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	55,  // 55: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	56,  // 56: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	57,  // 57: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
-	58,  // 58: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	59,  // 59: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	60,  // 60: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	61,  // 61: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
-	62,  // 62: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	63,  // 63: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	64,  // 64: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	65,  // 65: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	66,  // 66: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
-	67,  // 67: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
-	68,  // 68: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
-	69,  // 69: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
-	70,  // 70: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
-	71,  // 71: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	72,  // 72: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	73,  // 73: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
-	74,  // 74: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
-	75,  // 75: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
-	76,  // 76: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	77,  // 77: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	78,  // 78: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	79,  // 79: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	80,  // 80: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	81,  // 81: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	82,  // 82: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	83,  // 83: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	84,  // 84: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	85,  // 85: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
-	86,  // 86: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	87,  // 87: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	88,  // 88: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	89,  // 89: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	90,  // 90: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	91,  // 91: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	92,  // 92: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	93,  // 93: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	94,  // 94: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
-	95,  // 95: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	96,  // 96: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	97,  // 97: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	98,  // 98: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	99,  // 99: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	100, // 100: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	101, // 101: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	102, // 102: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	103, // 103: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	52,  // [52:104] is the sub-list for method output_type
-	0,   // [0:52] is the sub-list for method input_type
+	31,  // 31: pomona.v1.LedgerService.CreateProject:input_type -> pomona.v1.CreateProjectRequest
+	32,  // 32: pomona.v1.LedgerService.UpdateProject:input_type -> pomona.v1.UpdateProjectRequest
+	33,  // 33: pomona.v1.LedgerService.ListProjects:input_type -> pomona.v1.ListProjectsRequest
+	34,  // 34: pomona.v1.LedgerService.GetProject:input_type -> pomona.v1.GetProjectRequest
+	35,  // 35: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
+	36,  // 36: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
+	37,  // 37: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
+	38,  // 38: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
+	39,  // 39: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
+	40,  // 40: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
+	41,  // 41: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
+	42,  // 42: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	43,  // 43: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	44,  // 44: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	45,  // 45: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	46,  // 46: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
+	47,  // 47: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	48,  // 48: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	49,  // 49: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	50,  // 50: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	51,  // 51: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	52,  // 52: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	53,  // 53: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	54,  // 54: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	55,  // 55: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	56,  // 56: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	57,  // 57: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	58,  // 58: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	59,  // 59: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	60,  // 60: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	61,  // 61: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
+	62,  // 62: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	63,  // 63: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	64,  // 64: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	65,  // 65: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	66,  // 66: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	67,  // 67: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	68,  // 68: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	69,  // 69: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	70,  // 70: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
+	71,  // 71: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
+	72,  // 72: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
+	73,  // 73: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
+	74,  // 74: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
+	75,  // 75: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	76,  // 76: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	77,  // 77: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
+	78,  // 78: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
+	79,  // 79: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
+	80,  // 80: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	81,  // 81: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	82,  // 82: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	83,  // 83: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	84,  // 84: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	85,  // 85: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	86,  // 86: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	87,  // 87: pomona.v1.LedgerService.CreateProject:output_type -> pomona.v1.CreateProjectResponse
+	88,  // 88: pomona.v1.LedgerService.UpdateProject:output_type -> pomona.v1.UpdateProjectResponse
+	89,  // 89: pomona.v1.LedgerService.ListProjects:output_type -> pomona.v1.ListProjectsResponse
+	90,  // 90: pomona.v1.LedgerService.GetProject:output_type -> pomona.v1.GetProjectResponse
+	91,  // 91: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	92,  // 92: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	93,  // 93: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
+	94,  // 94: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	95,  // 95: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	96,  // 96: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	97,  // 97: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	98,  // 98: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	99,  // 99: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	100, // 100: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	101, // 101: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	102, // 102: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
+	103, // 103: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	104, // 104: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	105, // 105: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	106, // 106: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	107, // 107: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	108, // 108: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	109, // 109: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	110, // 110: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	111, // 111: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	56,  // [56:112] is the sub-list for method output_type
+	0,   // [0:56] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -318,6 +339,7 @@ func file_pomona_v1_ledger_proto_init() {
 	file_pomona_v1_merge_proto_init()
 	file_pomona_v1_node_proto_init()
 	file_pomona_v1_priorspend_proto_init()
+	file_pomona_v1_project_proto_init()
 	file_pomona_v1_read_proto_init()
 	file_pomona_v1_round_proto_init()
 	file_pomona_v1_status_proto_init()

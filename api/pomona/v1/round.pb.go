@@ -375,11 +375,15 @@ func (x *OpenAttemptResponse) GetModel() *ModelVersion {
 }
 
 type ReserveAttemptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	PatientSet    []byte                 `protobuf:"bytes,2,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Attempt    *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	PatientSet []byte                 `protobuf:"bytes,2,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
+	// The patients outside patient_set whom the clients have reported as exhausted.
+	// If the denied patients exceed the study's max_denied_percent, the attempt
+	// aborts, the study pauses, and the call fails with ERROR_REASON_STALE.
+	ExhaustedPatientSet []byte `protobuf:"bytes,90,opt,name=exhausted_patient_set,json=exhaustedPatientSet,proto3" json:"exhausted_patient_set,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReserveAttemptRequest) Reset() {
@@ -422,6 +426,13 @@ func (x *ReserveAttemptRequest) GetAttempt() *AttemptID {
 func (x *ReserveAttemptRequest) GetPatientSet() []byte {
 	if x != nil {
 		return x.PatientSet
+	}
+	return nil
+}
+
+func (x *ReserveAttemptRequest) GetExhaustedPatientSet() []byte {
+	if x != nil {
+		return x.ExhaustedPatientSet
 	}
 	return nil
 }
@@ -1298,11 +1309,12 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\x13OpenAttemptResponse\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
-	"\x05model\x18\x03 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\"h\n" +
+	"\x05model\x18\x03 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\"\x9c\x01\n" +
 	"\x15ReserveAttemptRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"y\n" +
+	"patientSet\x122\n" +
+	"\x15exhausted_patient_set\x18Z \x01(\fR\x13exhaustedPatientSet\"y\n" +
 	"\x16ReserveAttemptResponse\x120\n" +
 	"\x14admitted_patient_set\x18\x01 \x01(\fR\x12admittedPatientSet\x12-\n" +
 	"\x12unavailable_shards\x18\x02 \x03(\rR\x11unavailableShards\"\x96\x01\n" +

@@ -860,8 +860,25 @@ type Study struct {
 	// For aggregators only. The largest roster of a charged round since cluster
 	// version 3 and the last skipped evaluation, or 0.
 	PeakRosterClientCount uint32 `protobuf:"varint,41,opt,name=peak_roster_client_count,json=peakRosterClientCount,proto3" json:"peak_roster_client_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The study's project and, by policy ID, its grant. Empty before cluster version 4.
+	Project    string   `protobuf:"bytes,90,opt,name=project,proto3" json:"project,omitempty"`
+	GrantUnits []uint64 `protobuf:"varint,91,rep,packed,name=grant_units,json=grantUnits,proto3" json:"grant_units,omitempty"`
+	// The study waits for the pool, and its state is PAUSED meanwhile. GetProject
+	// has its expected start.
+	IsQueued bool `protobuf:"varint,92,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	// The percentage of the named patients who were denied for lack of allowance,
+	// rounded up to a multiple of 5 and at least 5: in the latest attempt, and the
+	// highest in a charged round. Zero if none was measured. Hidden from other
+	// researchers, as failure_reason is.
+	DeniedPercent     uint32 `protobuf:"varint,93,opt,name=denied_percent,json=deniedPercent,proto3" json:"denied_percent,omitempty"`
+	PeakDeniedPercent uint32 `protobuf:"varint,94,opt,name=peak_denied_percent,json=peakDeniedPercent,proto3" json:"peak_denied_percent,omitempty"`
+	// An attempt with a higher denied_percent aborts uncharged, and pauses the
+	// study. Zero means no limit.
+	MaxDeniedPercent uint32 `protobuf:"varint,95,opt,name=max_denied_percent,json=maxDeniedPercent,proto3" json:"max_denied_percent,omitempty"`
+	// Why the latest attempt ended uncharged, unless a round has been charged since.
+	FailureReason string `protobuf:"bytes,96,opt,name=failure_reason,json=failureReason,proto3" json:"failure_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
@@ -1034,6 +1051,55 @@ func (x *Study) GetPeakRosterClientCount() uint32 {
 	return 0
 }
 
+func (x *Study) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *Study) GetGrantUnits() []uint64 {
+	if x != nil {
+		return x.GrantUnits
+	}
+	return nil
+}
+
+func (x *Study) GetIsQueued() bool {
+	if x != nil {
+		return x.IsQueued
+	}
+	return false
+}
+
+func (x *Study) GetDeniedPercent() uint32 {
+	if x != nil {
+		return x.DeniedPercent
+	}
+	return 0
+}
+
+func (x *Study) GetPeakDeniedPercent() uint32 {
+	if x != nil {
+		return x.PeakDeniedPercent
+	}
+	return 0
+}
+
+func (x *Study) GetMaxDeniedPercent() uint32 {
+	if x != nil {
+		return x.MaxDeniedPercent
+	}
+	return 0
+}
+
+func (x *Study) GetFailureReason() string {
+	if x != nil {
+		return x.FailureReason
+	}
+	return ""
+}
+
 // NoiseCheck is what the check for rounds of nearly pure noise keeps between
 // a study's training rounds.
 type NoiseCheck struct {
@@ -1200,8 +1266,15 @@ type CreateStudyRequest struct {
 	// noise repeats the last good weights, and pauses the study. The setting has
 	// no effect on privacy, so it is outside the specification and its hash.
 	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The project that pays. Empty selects the caller's only project, or the
+	// personal one of a caller who owns none. The call fails with
+	// ERROR_REASON_INVALID_ARGUMENT if the project has too little left.
+	Project string `protobuf:"bytes,90,opt,name=project,proto3" json:"project,omitempty"`
+	// A multiple of 0.05, or zero for no limit: see max_denied_percent in Study. Like
+	// project, it is outside the hash, and needs cluster version 4.
+	MaxDeniedFraction float64 `protobuf:"fixed64,91,opt,name=max_denied_fraction,json=maxDeniedFraction,proto3" json:"max_denied_fraction,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreateStudyRequest) Reset() {
@@ -1253,6 +1326,20 @@ func (x *CreateStudyRequest) GetAllowNoisyRounds() bool {
 		return x.AllowNoisyRounds
 	}
 	return false
+}
+
+func (x *CreateStudyRequest) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *CreateStudyRequest) GetMaxDeniedFraction() float64 {
+	if x != nil {
+		return x.MaxDeniedFraction
+	}
+	return 0
 }
 
 type CreateStudyResponse struct {
@@ -1569,8 +1656,10 @@ type SetStudyStateRequest struct {
 	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// If set, replaces the study's allow_noisy_rounds.
 	AllowNoisyRounds *bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3,oneof" json:"allow_noisy_rounds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not zero, replaces the study's limit. As in CreateStudyRequest.
+	MaxDeniedFraction float64 `protobuf:"fixed64,90,opt,name=max_denied_fraction,json=maxDeniedFraction,proto3" json:"max_denied_fraction,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SetStudyStateRequest) Reset() {
@@ -1629,6 +1718,13 @@ func (x *SetStudyStateRequest) GetAllowNoisyRounds() bool {
 		return *x.AllowNoisyRounds
 	}
 	return false
+}
+
+func (x *SetStudyStateRequest) GetMaxDeniedFraction() float64 {
+	if x != nil {
+		return x.MaxDeniedFraction
+	}
+	return 0
 }
 
 type SetStudyStateResponse struct {
@@ -2245,7 +2341,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x05beta2\x18\x02 \x01(\x01H\x01R\x05beta2\x88\x01\x01\x12\x18\n" +
 	"\aepsilon\x18\x03 \x01(\x01R\aepsilonB\b\n" +
 	"\x06_beta1B\b\n" +
-	"\x06_beta2\"\xbc\x06\n" +
+	"\x06_beta2\"\xc0\b\n" +
 	"\x05Study\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -2269,7 +2365,15 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\x12+\n" +
 	"\x11assignment_number\x18  \x01(\x04R\x10assignmentNumber\x128\n" +
 	"\x18skipped_evaluation_count\x18( \x01(\x04R\x16skippedEvaluationCount\x127\n" +
-	"\x18peak_roster_client_count\x18) \x01(\rR\x15peakRosterClientCount\"\x94\x01\n" +
+	"\x18peak_roster_client_count\x18) \x01(\rR\x15peakRosterClientCount\x12\x18\n" +
+	"\aproject\x18Z \x01(\tR\aproject\x12\x1f\n" +
+	"\vgrant_units\x18[ \x03(\x04R\n" +
+	"grantUnits\x12\x1b\n" +
+	"\tis_queued\x18\\ \x01(\bR\bisQueued\x12%\n" +
+	"\x0edenied_percent\x18] \x01(\rR\rdeniedPercent\x12.\n" +
+	"\x13peak_denied_percent\x18^ \x01(\rR\x11peakDeniedPercent\x12,\n" +
+	"\x12max_denied_percent\x18_ \x01(\rR\x10maxDeniedPercent\x12%\n" +
+	"\x0efailure_reason\x18` \x01(\tR\rfailureReason\"\x94\x01\n" +
 	"\n" +
 	"NoiseCheck\x12,\n" +
 	"\x12peak_patient_count\x18\x01 \x01(\x01R\x10peakPatientCount\x12,\n" +
@@ -2285,11 +2389,13 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"sum_sha256\x18\x05 \x01(\fR\tsumSha256\x125\n" +
 	"\n" +
 	"evaluation\x18\x06 \x01(\v2\x15.pomona.v1.EvaluationR\n" +
-	"evaluation\"\x95\x01\n" +
+	"evaluation\"\xdf\x01\n" +
 	"\x12CreateStudyRequest\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.pomona.v1.StudySpecR\x04spec\x12'\n" +
 	"\x0finitial_weights\x18\x02 \x01(\fR\x0einitialWeights\x12,\n" +
-	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\"=\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x12\x18\n" +
+	"\aproject\x18Z \x01(\tR\aproject\x12.\n" +
+	"\x13max_denied_fraction\x18[ \x01(\x01R\x11maxDeniedFraction\"=\n" +
 	"\x13CreateStudyResponse\x12&\n" +
 	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"'\n" +
 	"\x0fGetStudyRequest\x12\x14\n" +
@@ -2306,13 +2412,14 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x13ListStudiesResponse\x12*\n" +
 	"\astudies\x18\x01 \x03(\v2\x10.pomona.v1.StudyR\astudies\x12>\n" +
 	"\x1bunavailable_decision_groups\x18\x02 \x03(\rR\x19unavailableDecisionGroups\x129\n" +
-	"\fnext_cursors\x18\x03 \x03(\v2\x16.pomona.v1.StudyCursorR\vnextCursors\"\xc2\x01\n" +
+	"\fnext_cursors\x18\x03 \x03(\v2\x16.pomona.v1.StudyCursorR\vnextCursors\"\xf2\x01\n" +
 	"\x14SetStudyStateRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x121\n" +
-	"\x12allow_noisy_rounds\x18\x1e \x01(\bH\x00R\x10allowNoisyRounds\x88\x01\x01B\x15\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bH\x00R\x10allowNoisyRounds\x88\x01\x01\x12.\n" +
+	"\x13max_denied_fraction\x18Z \x01(\x01R\x11maxDeniedFractionB\x15\n" +
 	"\x13_allow_noisy_rounds\"?\n" +
 	"\x15SetStudyStateResponse\x12&\n" +
 	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"\x87\x01\n" +

@@ -1,4 +1,4 @@
-// Package restorerecord defines the audit records that only a restore appends or reads.
+// Package restorerecord defines the audit records that are no decision: those of restores, stops and projects.
 package restorerecord
 
 import pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"

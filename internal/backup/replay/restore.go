@@ -138,6 +138,7 @@ func (state *restoration) restoreCatalog(restored *group) error {
 	command, answer := &statev1.RestoreCatalog{}, &statev1.CatalogResult{}
 	for _, other := range state.decisionGroups {
 		command.Policies = append(command.Policies, other.recovery.ListPolicies()...)
+		command.ProjectChangeNumber = max(command.ProjectChangeNumber, other.recovery.GetChangeNumber())
 	}
 	for _, shard := range state.shards {
 		command.Policies = append(command.Policies, shard.references.Policies...)

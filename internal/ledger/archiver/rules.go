@@ -91,10 +91,10 @@ var rulesByKind = map[pomonav1.GroupKind]operationTable[Rule]{
 }
 
 // gatedQueriesByKind has the queries that wait until the group's last barrier is archived. Otherwise a caller could keep
-// an index that names another patient after a restore, and the catalog's leader could act on a merge that a restore lacks.
+// an index that names another patient after a restore, and the catalog's leader could act on a merge or a grant that a restore lacks.
 var gatedQueriesByKind = map[pomonav1.GroupKind]operationTable[bool]{
 	pomonav1.GroupKind_GROUP_KIND_CATALOG: newOperationTable(&statev1.CatalogQuery{},
-		map[bool][]protoreflect.Name{true: {"list_unconfirmed_merges"}}),
+		map[bool][]protoreflect.Name{true: {"list_unconfirmed_merges", "get_grant_work"}}),
 	pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD: newOperationTable(&statev1.ShardQuery{},
 		map[bool][]protoreflect.Name{true: {"resolve", "get_enrollment"}}),
 }

@@ -21,6 +21,8 @@ type Cohort struct {
 	UnavailableShards []uint32
 	// NamedCount counts the distinct patients of all shards.
 	NamedCount uint64
+	// Exhausted has the further patients of an attempt whom their agents have left out for lack of allowance.
+	Exhausted patient.PackedSet
 	// Resolution is set if the patients were named by token.
 	Resolution *Resolution
 	// RecordsTokens makes a reservation store its tokens; see reservedtokens.go. It needs cluster version 3.

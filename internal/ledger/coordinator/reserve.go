@@ -56,15 +56,16 @@ func (protocol *Protocol) Reserve(
 		return protocol.completeReservation(ctx, id, opened, cohort)
 	}
 	if opened.Outcome.GetAttempt() != nil {
-		answers, err := protocol.reserveAttempt(ctx, id, opened, cohort, shardTimeout)
+		answers, exhaustion, err := protocol.reserveAttempt(ctx, id, opened, cohort, shardTimeout)
 		if err != nil {
 			return nil, err
 		}
-		return protocol.admitAnswers(ctx, id, opened, answers, cohort)
+		return protocol.admitAnswers(ctx, id, opened, answers, exhaustion, cohort)
 	}
 	calls := appendReserveCalls(nil, cohort.encodeShards(opened.Reservation.Shards), shardTimeout, &statev1.Reserve{
 		Id:                &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: opened.Reservation.Sequence},
 		CostUnits:         opened.Reservation.CostUnits,
+		FloorUnits:        opened.Reservation.FloorUnits,
 		TransactionDigest: hashTransactionID(opened.Outcome.GetTransaction()),
 	})
 	protocol.environment.RunCalls(router.WithOverloadRetry(ctx), calls)
@@ -72,7 +73,7 @@ func (protocol *Protocol) Reserve(
 	if err != nil {
 		return nil, err
 	}
-	return protocol.admitAnswers(ctx, id, opened, answers, cohort)
+	return protocol.admitAnswers(ctx, id, opened, answers, nil, cohort)
 }
 
 // appendReserveCalls appends one call for each of parts, whose command is template with the part's patients.
@@ -89,7 +90,7 @@ func appendReserveCalls(
 		current := &messages[index]
 		current.reserve = statev1.Reserve{
 			Id: template.Id, CostUnits: template.CostUnits, PatientSet: part.PatientSet,
-			TransactionDigest: template.TransactionDigest,
+			TransactionDigest: template.TransactionDigest, FloorUnits: template.FloorUnits,
 		}
 		current.command.Operation, current.operation.Reserve = &current.operation, &current.reserve
 		calls = append(calls, router.Call{
@@ -144,15 +145,16 @@ func makeAdmitCommands(
 	return commands
 }
 
-// admitAnswers records answers, which are in order of shard, and fixes the admitted set.
+// admitAnswers records answers, which are in order of shard, and fixes the admitted set. exhaustion may be nil.
 func (protocol *Protocol) admitAnswers(
 	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, answers []*statev1.ShardPatients,
-	cohort *Cohort,
+	exhaustion *statev1.Exhaustion, cohort *Cohort,
 ) (*Reservation, error) {
 	cohort.addTokenPrefixes(answers)
 	subject, recorded := decision.MakeSubject(opened.Outcome), omitHashedSets(answers)
 	commands := makeAdmitCommands(subject, recorded, cohort.NamedCount, protocol.MaxAdmitBytes)
 	earlier, final := commands[:len(commands)-1], commands[len(commands)-1]
+	final.GetAdmit().Exhaustion = exhaustion
 	// If the transaction has ended, the final command says so too, with the outcome.
 	if err := protocol.proposeAll(ctx, id, earlier); err != nil && apierror.GetReason(err) != apierror.Stale {
 		return nil, err

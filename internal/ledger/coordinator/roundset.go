@@ -27,14 +27,16 @@ type baseKey struct {
 	shard uint32
 }
 
-// reserveAttempt returns the shards' answers, each with its set and that set's hash.
+// reserveAttempt returns the shards' answers, each with its set and that set's hash. The exhaustion is nil unless the attempt
+// counts it.
 func (protocol *Protocol) reserveAttempt(
 	ctx context.Context, id sharding.GroupID, opened *statev1.DecisionResult, cohort *Cohort, shardTimeout time.Duration,
-) ([]*statev1.ShardPatients, error) {
+) ([]*statev1.ShardPatients, *statev1.Exhaustion, error) {
 	study := opened.Outcome.GetAttempt().GetStudy()
 	makeCall := func(shard uint32, base patient.HashedSet) router.Call {
 		reserve := encodeReserve(base, cohort.PatientsByShard[shard])
 		reserve.Id, reserve.CostUnits, reserve.Study = makeHoldID(id, opened), opened.Reservation.CostUnits, study
+		reserve.CountsExhausted = opened.Reservation.CountsExhausted
 		return router.Call{
 			GroupID: sharding.MakeShardID(shard), Timeout: shardTimeout, Result: &statev1.ShardResult{},
 			Request: &statev1.ShardCommand{Operation: &statev1.ShardCommand_Reserve{Reserve: reserve}},
@@ -69,7 +71,30 @@ func (protocol *Protocol) reserveAttempt(
 		base := patient.HashedSet{Members: patient.OpenPackedSet(answer.PatientSet), SHA256: answer.PatientSetSha256}
 		protocol.bases.PutSet(baseKey{study, answer.Shard}, base, maxBaseBytes)
 	}
-	return answers, err
+	if !opened.Reservation.CountsExhausted {
+		return answers, nil, err
+	}
+	return answers, sumExhaustion(calls, cohort), err
+}
+
+// sumExhaustion leaves a shard that has not answered out of both sums, so that it moves the fraction in neither direction.
+func sumExhaustion(calls []router.Call, cohort *Cohort) *statev1.Exhaustion {
+	exhaustion := &statev1.Exhaustion{}
+	var hasAnswered [patient.MaxShardCount]bool
+	for _, call := range calls {
+		if shard := call.GroupID.GetIndex(); call.Err == nil {
+			hasAnswered[shard] = true
+			exhaustion.ExhaustedCount += getShardResult(call).ExhaustedCount
+			exhaustion.NamedCount += cohort.PatientsByShard[shard].CountMembers()
+		}
+	}
+	for shard, omitted := range cohort.Exhausted.SplitByShard() {
+		if hasAnswered[shard] || cohort.PatientsByShard[shard].IsEmpty() {
+			exhaustion.ExhaustedCount += omitted.CountMembers()
+			exhaustion.NamedCount += omitted.CountMembers()
+		}
+	}
+	return exhaustion
 }
 
 // maxBatchedPatientCount is the most patients of one shard whose admitted set may return in a batch of small calls.

@@ -21,8 +21,8 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
-	"github.com/pomona-consortium/pomona/internal/ledger/service"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -56,7 +56,7 @@ func (handler Handler) ensureSaltKey(ctx context.Context, id sharding.GroupID) e
 		return err
 	}
 	// A cluster at version 1 refuses the command, and must still be backed up.
-	if err := service.ProposeSaltKey(ctx, handler.Router, id); err != nil {
+	if err := coordinator.ProposeSaltKey(ctx, handler.Router.ProposeDecision, id); err != nil {
 		handler.Logger.Warn("exporting a decision group that may have no salt key", "group", id, "error", err)
 	}
 	return nil

@@ -177,6 +177,28 @@ func (client *Client) GetTransaction(
 	return callLedger(ctx, client, stub.GetTransaction, request, smallCall)
 }
 
+// CreateProject calls LedgerService.CreateProject.
+func (client *Client) CreateProject(ctx context.Context, request *pomonav1.CreateProjectRequest) (*pomonav1.CreateProjectResponse, error) {
+	return callLedger(ctx, client, stub.CreateProject, request, smallCall)
+}
+
+// UpdateProject calls LedgerService.UpdateProject.
+func (client *Client) UpdateProject(ctx context.Context, request *pomonav1.UpdateProjectRequest) (*pomonav1.UpdateProjectResponse, error) {
+	request = proto.CloneOf(request)
+	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
+	return callLedger(ctx, client, stub.UpdateProject, request, smallCall)
+}
+
+// ListProjects calls LedgerService.ListProjects.
+func (client *Client) ListProjects(ctx context.Context, request *pomonav1.ListProjectsRequest) (*pomonav1.ListProjectsResponse, error) {
+	return callLedger(ctx, client, stub.ListProjects, request, largeCall)
+}
+
+// GetProject calls LedgerService.GetProject.
+func (client *Client) GetProject(ctx context.Context, request *pomonav1.GetProjectRequest) (*pomonav1.GetProjectResponse, error) {
+	return callLedger(ctx, client, stub.GetProject, request, largeCall)
+}
+
 // CreateStudy calls LedgerService.CreateStudy.
 func (client *Client) CreateStudy(ctx context.Context, request *pomonav1.CreateStudyRequest) (*pomonav1.CreateStudyResponse, error) {
 	return callLedger(ctx, client, stub.CreateStudy, request, largeCall)

@@ -11,28 +11,28 @@ import (
 )
 
 const (
-	mergeCheckInterval = time.Second
-	mergeCheckTimeout  = 10 * time.Second
+	checkInterval = time.Second
+	checkTimeout  = 10 * time.Second
 )
 
 // suspendUnconfirmedMerges is the work of the catalog's leader, so that a recorded merge denies its tokens even if its
 // coordinator has failed.
 func (manager *Manager) suspendUnconfirmedMerges(ctx context.Context, _ sharding.GroupID, _ uint64) {
-	manager.repeatMergeCheck(ctx, coordinator.New(ctx, manager.Router).SuspendUnconfirmedMerges)
+	manager.repeatCheck(ctx, clusterversion.Third, coordinator.New(ctx, manager.Router).SuspendUnconfirmedMerges)
 }
 
 // bindMergedCeilings is the work of the catalog's leader, for the merges of cluster version 2.
 func (manager *Manager) bindMergedCeilings(ctx context.Context, _ sharding.GroupID, _ uint64) {
-	manager.repeatMergeCheck(ctx, coordinator.New(ctx, manager.Router).BindMergedCeilings)
+	manager.repeatCheck(ctx, clusterversion.Third, coordinator.New(ctx, manager.Router).BindMergedCeilings)
 }
 
-// repeatMergeCheck calls runCheck every mergeCheckInterval from cluster version 3, until ctx ends.
-func (manager *Manager) repeatMergeCheck(ctx context.Context, runCheck func(context.Context) error) {
-	for transport.Sleep(ctx, mergeCheckInterval) == nil {
-		if manager.Placements.GetClusterVersion() < clusterversion.Third {
+// repeatCheck calls runCheck every checkInterval from cluster version minVersion, until ctx ends.
+func (manager *Manager) repeatCheck(ctx context.Context, minVersion uint32, runCheck func(context.Context) error) {
+	for transport.Sleep(ctx, checkInterval) == nil {
+		if manager.Placements.GetClusterVersion() < minVersion {
 			continue
 		}
-		checkCtx, cancel := context.WithTimeout(ctx, mergeCheckTimeout)
+		checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 		// The next iteration repeats what has failed.
 		_ = runCheck(checkCtx)
 		cancel()
@@ -48,8 +48,8 @@ func (manager *Manager) migratePriorSpend(ctx context.Context, id sharding.Group
 			continue
 		}
 		// A person who stays denied is checked less and less often.
-		delay = min(max(2*delay, retryInterval), mergeCheckTimeout)
-		stepCtx, cancel := context.WithTimeout(ctx, mergeCheckTimeout)
+		delay = min(max(2*delay, retryInterval), checkTimeout)
+		stepCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 		// The next iteration continues after an error.
 		isFinished, _ := protocol.MigratePriorSpend(stepCtx, id.GetIndex())
 		if cancel(); isFinished {

@@ -77,6 +77,7 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.assignLedgerID) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.suspendUnconfirmedMerges) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.bindMergedCeilings) })
+		running.Go(func() { manager.runWhileLeading(ctx, id, manager.reconcileGrants) })
 	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.migratePriorSpend) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:

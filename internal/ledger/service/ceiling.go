@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 
@@ -25,17 +26,61 @@ const ceilingRefusalPrefix = "one release exceeds the max_allowance_share of eve
 func (service *Service) UpdatePolicy(
 	ctx context.Context, request *pomonav1.UpdatePolicyRequest,
 ) (*pomonav1.UpdatePolicyResponse, error) {
-	share := request.MaxAllowanceShare
-	if err := cmp.Or(identity.ValidateName("name", request.Name), accounting.ValidateAllowanceShare(share)); err != nil {
+	if err := validatePolicyUpdate(request); err != nil {
 		return nil, asInvalidArgument(err)
 	}
-	policy, err := service.policies.UpdatePolicy(ctx, &statev1.UpdatePolicy{
-		Name: request.Name, MaxAllowanceShare: share, RequestId: cmp.Or(request.RequestId, rand.Uint64()),
-	})
+	update := &statev1.UpdatePolicy{
+		Name: request.Name, MaxAllowanceShare: request.MaxAllowanceShare, RequestId: cmp.Or(request.RequestId, rand.Uint64()),
+		UnlockPerYear: request.UnlockPerYear, TransactionFloor: request.TransactionFloor,
+	}
+	if err := service.requireFourthVersion("unlock_per_year or transaction_floor"); err == nil {
+		update.Caller = describeCaller(ctx)
+	} else if update.UnlockPerYear != nil || update.TransactionFloor != nil {
+		return nil, err
+	}
+	policy, err := service.policies.UpdatePolicy(ctx, update)
 	if err == nil {
-		err = service.fenceEarlierCeilings(ctx)
+		err = service.publishPolicies(ctx)
 	}
 	return &pomonav1.UpdatePolicyResponse{Policy: policy}, err
+}
+
+// maxUnlockPerYear is about 30 allowances a second.
+const maxUnlockPerYear = 1e9
+
+func validatePolicyUpdate(request *pomonav1.UpdatePolicyRequest) error {
+	if rate := request.GetUnlockPerYear(); !(rate >= 0 && rate <= maxUnlockPerYear) {
+		return fmt.Errorf("unlock_per_year is %v, expected 0 to %v", rate, maxUnlockPerYear)
+	}
+	if floor := request.GetTransactionFloor(); !(floor >= 0 && floor <= 1) {
+		return fmt.Errorf("transaction_floor is %v, expected 0 to 1", floor)
+	}
+	err := identity.ValidateName("name", request.Name)
+	if request.MaxAllowanceShare != 0 || request.UnlockPerYear == nil && request.TransactionFloor == nil {
+		err = cmp.Or(err, accounting.ValidateAllowanceShare(request.MaxAllowanceShare))
+	}
+	return err
+}
+
+// computeFloorUnits returns what a direct transaction must leave to a patient, by policy ID, or nil if no policy has a floor.
+func computeFloorUnits(policies []*pomonav1.Policy) (floorUnits []uint64) {
+	for id, policy := range policies {
+		if policy.TransactionFloor > 0 {
+			floorUnits = append(floorUnits, make([]uint64, id+1-len(floorUnits))...)
+			floorUnits[id] = accounting.ComputeShareUnits(policy.CapacityUnits, policy.TransactionFloor)
+		}
+	}
+	return floorUnits
+}
+
+// publishPolicies makes a change take effect before its call returns. A node that lacks a new policy has no cost for it, and
+// would deny its patients. So would a study that has no grant under it.
+func (service *Service) publishPolicies(ctx context.Context) error {
+	err := service.fenceEarlierCeilings(ctx)
+	if err == nil {
+		service.reconcileGrants(ctx)
+	}
+	return err
 }
 
 // fenceEarlierCeilings gives this node's policies to every decision group, so that a node that has missed them learns of
@@ -85,29 +130,24 @@ func retryWithGroupPolicies[Response any](ctx context.Context, service *Service,
 	return response, err
 }
 
-// setCeilingShares sets the ceilings that a new study keeps, by policy ID. It refuses a new study if they admit no
-// round of it.
-func (service *Service) setCeilingShares(ctx context.Context, spec *studyspec.Spec, create *statev1.CreateStudy) error {
+// setCeilingShares sets the ceilings that a new study keeps, by policy ID, and returns those policies. If isNew, it refuses
+// a study of which they admit no round.
+func (service *Service) setCeilingShares(
+	ctx context.Context, spec *studyspec.Spec, create *statev1.CreateStudy, isNew bool,
+) ([]*pomonav1.Policy, error) {
 	// The study keeps these ceilings for good, so the cache is refreshed first.
 	if _, err := service.ListPolicies(ctx, &pomonav1.ListPoliciesRequest{}); err != nil {
-		return err
+		return nil, err
 	}
 	costs, policies, err := service.computeRoundCosts(ctx, spec)
-	if err != nil {
-		return err
-	}
-	if refusal := costs.checkCeilings(spec, policies); refusal != nil {
-		if _, err := service.readStudy(ctx, spec.GetName()); apierror.GetReason(err) == apierror.NotFound {
-			return refusal
-		} else if err != nil {
-			return err
-		}
+	if err == nil && isNew {
+		err = costs.checkCeilings(spec, policies)
 	}
 	for _, policy := range policies {
 		create.CeilingShares = append(create.CeilingShares, policy.MaxAllowanceShare)
 	}
 	create.PolicyVersion = service.getPolicyVersion(policies)
-	return nil
+	return policies, err
 }
 
 // computeSpendLimits returns the study's limit under each policy, or nil if it may spend every allowance in full.

@@ -66,6 +66,11 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServiceReleaseBudgetProcedure:     {operator, hospital},
 		pomonav1connect.LedgerServiceGetTransactionProcedure:    {operator, hospital},
 
+		pomonav1connect.LedgerServiceCreateProjectProcedure: {operator},
+		pomonav1connect.LedgerServiceUpdateProjectProcedure: {operator},
+		pomonav1connect.LedgerServiceListProjectsProcedure:  {operator, auditor, hospital, researcher},
+		pomonav1connect.LedgerServiceGetProjectProcedure:    {operator, auditor, hospital, researcher},
+
 		pomonav1connect.LedgerServiceCreateStudyProcedure:   {operator, researcher},
 		pomonav1connect.LedgerServiceGetStudyProcedure:      {operator, auditor, researcher, aggregator, hospital, client, relay, trustee},
 		pomonav1connect.LedgerServiceLocateStudiesProcedure: {client, relay},
@@ -104,7 +109,9 @@ func getHospital(ctx context.Context) string { return transport.GetPrincipal(ctx
 // redactStudy modifies and returns study, which may be nil.
 func redactStudy(ctx context.Context, study *pomonav1.Study) *pomonav1.Study {
 	if study != nil && hasRole(ctx, researcher) {
-		study.SpentUnits = nil
+		if study.SpentUnits = nil; study.Owner != getActor(ctx) {
+			study.DeniedPercent, study.PeakDeniedPercent, study.FailureReason = 0, 0, ""
+		}
 	}
 	if study != nil && !hasRole(ctx, aggregator) {
 		study.NoiseCheck, study.AssignmentNumber, study.PeakRosterClientCount = nil, 0, 0

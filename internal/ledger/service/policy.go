@@ -23,8 +23,7 @@ func (service *Service) CreatePolicy(ctx context.Context, request *pomonav1.Crea
 	if policy, err = service.policies.CreatePolicy(ctx, command); err != nil {
 		return nil, err
 	}
-	// A node that lacks the policy has no cost for it, and would deny its patients.
-	return &pomonav1.CreatePolicyResponse{Policy: policy}, service.fenceEarlierCeilings(ctx)
+	return &pomonav1.CreatePolicyResponse{Policy: policy}, service.publishPolicies(ctx)
 }
 
 func makePolicyParameters(request *pomonav1.CreatePolicyRequest) *statev1.PolicyParameters {

@@ -122,6 +122,7 @@ func (service *Service) openAttempt(ctx context.Context, request *pomonav1.OpenA
 		TimeoutMs:           uint64(study.getAttemptTimeout().Milliseconds()),
 		Epoch:               uint64(identity.GetEpoch(now)),
 		WallTimeUnixMs:      now.UnixMilli(),
+		CountsExhausted:     service.members.Placements.GetClusterVersion() >= clusterversion.Fourth,
 	}
 	// A shard that is down now may be back when joining closes.
 	for shard := range uint32(service.layout.ShardCount) {
@@ -146,6 +147,9 @@ func (service *Service) ReserveAttempt(
 	}
 	cohort, err := service.coordinator.SelectSet(ctx, "", set)
 	if err != nil {
+		return nil, err
+	}
+	if cohort.Exhausted, err = parseSet("exhausted_patient_set", request.ExhaustedPatientSet); err != nil {
 		return nil, err
 	}
 	opened, err := service.getOutcome(ctx, study.group, decision.MakeAttemptSubject(request.Attempt))

@@ -19,6 +19,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+	"github.com/pomona-consortium/pomona/internal/ledger/grants"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
 	"github.com/pomona-consortium/pomona/internal/ledger/membership"
@@ -53,6 +54,7 @@ type Service struct {
 	manifests   *manifestexchange.Exchange
 	coordinator *coordinator.Coordinator
 	admission   *admission.Controller
+	grants      *grants.Reconciler
 	// definitionsByStudy maps the name of an existing study to its *studyDefinition.
 	definitionsByStudy sync.Map
 	// locatorsByGroup maps the sharding.GroupID of a decision group to its *locator.Locator.
@@ -78,6 +80,7 @@ func NewHandler(
 		members:     members,
 		manifests:   manifests,
 		coordinator: coordinator.New(ctx, router),
+		grants:      &grants.Reconciler{Groups: router, MergePolicies: policies.MergePolicies, ReadClock: time.Now},
 	}
 	service.probeClients = &probeClients{dialer: dialer}
 	context.AfterFunc(ctx, service.probeClients.closeIdleConnections)

@@ -89,6 +89,9 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 	if err != nil {
 		return nil, asInvalidArgument(err)
 	}
+	if err := validateProjectName("project", cmp.Or(request.Project, getActor(ctx))); err != nil {
+		return nil, err
+	}
 	staging := service.newTenantStaging(ctx)
 	create := &statev1.CreateStudy{
 		Name:                 spec.GetName(),
@@ -104,15 +107,46 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 	if evaluation.HasOwnSum(spec.StudySpec) {
 		create.EvaluationInterval = spec.GetEvaluation().GetInterval()
 	}
-	if err := service.setCeilingShares(ctx, spec, create); err != nil {
+	if create.MaxDeniedPercent, err = service.convertDeniedFraction(request.MaxDeniedFraction); err != nil {
 		return nil, err
 	}
-	result, err := service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), staging,
-		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
+	existing, err := service.readStudy(ctx, create.Name)
+	if err != nil && apierror.GetReason(err) != apierror.NotFound {
+		return nil, err
+	}
+	policies, err := service.setCeilingShares(ctx, spec, create, existing == nil)
 	if err != nil {
 		return nil, err
 	}
-	return &pomonav1.CreateStudyResponse{Study: redactStudy(ctx, result.Studies[0])}, nil
+	var result *statev1.DecisionResult
+	propose := func(grant *statev1.StudyGrant) (err error) {
+		create.Grant = grant
+		result, err = service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), staging,
+			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
+		return err
+	}
+	if existing == nil {
+		err = service.createWithGrant(ctx, spec, request.Project, policies, propose)
+	} else {
+		// The group tells a repetition from a conflict.
+		err = propose(nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	study := result.Studies[0]
+	if request.Project != "" && study.Project != request.Project {
+		return nil, apierror.New(apierror.Conflict, "project is %q, and study %q exists in project %q",
+			request.Project, study.Name, cmp.Or(study.Project, study.Owner))
+	}
+	return &pomonav1.CreateStudyResponse{Study: redactStudy(ctx, study)}, nil
+}
+
+func (service *Service) convertDeniedFraction(fraction float64) (percent uint32, err error) {
+	if percent, err = studyspec.ConvertDeniedFraction(fraction); percent == 0 {
+		return 0, asInvalidArgument(err)
+	}
+	return percent, service.requireFourthVersion("max_denied_fraction")
 }
 
 // GetStudy implements LedgerService.
@@ -133,6 +167,9 @@ func (service *Service) SetStudyState(
 	change := &statev1.SetStudyState{
 		Study: request.Study, State: request.State, RequestId: request.RequestId,
 		AllowNoisyRounds: request.AllowNoisyRounds,
+	}
+	if change.MaxDeniedPercent, err = service.convertDeniedFraction(request.MaxDeniedFraction); err != nil {
+		return nil, err
 	}
 	result, err := service.router.ProposeDecision(ctx, study.group,
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: change}})

@@ -119,6 +119,7 @@ func (service *Service) reserveBudget(
 		Id:             id,
 		RequestDigest:  hashRequest(request),
 		CostUnits:      costUnits,
+		FloorUnits:     computeFloorUnits(policies),
 		PolicyVersion:  service.getPolicyVersion(policies),
 		Shards:         shards,
 		MinShardCount:  minShardCount,

@@ -35,3 +35,35 @@ func AddUnitLists(first, second []uint64) []uint64 {
 	}
 	return sums
 }
+
+// GetUnits reads a list by policy ID. A policy that is newer than the list has zero.
+func GetUnits(unitsByPolicy []uint64, policyID int) uint64 {
+	if policyID >= len(unitsByPolicy) {
+		return 0
+	}
+	return unitsByPolicy[policyID]
+}
+
+// SubtractUnitLists returns a new list with the length of first. A difference below zero is zero.
+func SubtractUnitLists(first, second []uint64) []uint64 {
+	difference := make([]uint64, len(first))
+	for policyID, units := range first {
+		difference[policyID] = units - min(units, GetUnits(second, policyID))
+	}
+	return difference
+}
+
+// MaxUnitLists returns a new list with the higher element for each policy.
+func MaxUnitLists(first, second []uint64) []uint64 {
+	return AddUnitLists(first, SubtractUnitLists(second, first))
+}
+
+// CoversUnits reports whether no element of needed exceeds that of available.
+func CoversUnits(available, needed []uint64) bool {
+	for policyID, units := range needed {
+		if units > GetUnits(available, policyID) {
+			return false
+		}
+	}
+	return true
+}

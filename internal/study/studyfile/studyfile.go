@@ -38,8 +38,10 @@ type File struct {
 	// Settings has the file's values and this package's defaults. The caller may change it.
 	Settings     *pomonav1.StudySpec
 	InitialModel *model.Model
-	// AllowNoisyRounds is outside the specification and its hash.
-	AllowNoisyRounds bool
+	// These are outside the specification and its hash. MaxDeniedFraction is 0 unless the file states it.
+	AllowNoisyRounds  bool
+	Project           string
+	MaxDeniedFraction float64
 
 	path        string
 	weightsPath string
@@ -153,6 +155,9 @@ func parseDocument(document []byte) (*File, error) {
 	if err := file.assignValues(values); err != nil {
 		return nil, err
 	}
+	if _, err := studyspec.ConvertDeniedFraction(file.MaxDeniedFraction); err != nil {
+		return nil, file.addLine(err)
+	}
 	studyspec.SelectFormatVersion(file.Settings)
 	if file.Settings.GetPeriod().AsDuration() == 0 {
 		file.Settings.Period = nil
@@ -175,7 +180,9 @@ func (file *File) assignValues(values map[string]any) error {
 	}
 	bindings := append(bindSettings(file.Settings, new(string)),
 		binding{initialWeightsKey, &file.weightsPath, required},
-		binding{"allow_noisy_rounds", &file.AllowNoisyRounds, optional})
+		binding{"allow_noisy_rounds", &file.AllowNoisyRounds, optional},
+		binding{"project", &file.Project, optional},
+		binding{"max_denied_fraction", &file.MaxDeniedFraction, nonzero})
 
 	keys := slices.SortedFunc(maps.Keys(values), func(a, b string) int {
 		return cmp.Or(cmp.Compare(file.linesByKey[a], file.linesByKey[b]), cmp.Compare(a, b))

@@ -112,11 +112,11 @@ func (state *state) computeCosts(noiseMultiplier, samplingRate float64) (costUni
 	return costUnits, nil
 }
 
-// selection divides patients by whether they have the allowance for a cost. The exhausted ones are in no list.
+// selection divides patients by whether they have the allowance for a cost.
 type selection struct {
 	// blocked patients lack only what pending uploads hold. unknown patients have no recorded policy, or a retired index.
-	allowed, blocked, unknown []patient.Index
-	costUnits                 []uint64
+	allowed, blocked, unknown, exhausted []patient.Index
+	costUnits                            []uint64
 }
 
 // dividePatients omits the keys of omittedDuplicates. Any other duplicate needs its own allowance, and its
@@ -155,6 +155,8 @@ func (account *Account) dividePatients(
 			result.allowed = append(result.allowed, index)
 		case isAllowedWithoutHolds:
 			result.blocked = append(result.blocked, index)
+		default:
+			result.exhausted = append(result.exhausted, index)
 		}
 	}
 	return result, nil
@@ -209,6 +211,16 @@ func (account *Account) SelectPatients(
 		err = fmt.Errorf("no evaluation patient is selected, and %d await a policy lookup or the end of a hold", pendingCount)
 	}
 	return selected.allowed, cmp.Or(err, account.store.checkWritable())
+}
+
+// ListExhausted returns those of patients, in order, who lack the allowance for attempt even without any hold.
+func (account *Account) ListExhausted(attempt Attempt, patients []patient.Index) ([]patient.Index, error) {
+	var selected selection
+	err := account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
+		selected, err = account.dividePatients(state, attempt, patients, state.keptIndexes)
+		return nil, err
+	})
+	return selected.exhausted, err
 }
 
 // Admission is the verified result of a join.

@@ -50,6 +50,19 @@ func (attempt *Attempt) omitExhaustedPatients(ctx context.Context, patients []pa
 	return attempt.agent.account.SelectPatients(ctx, attempt.describeForAccount(), patients)
 }
 
+// encodeExhaustedPatients lists those of cohort whom omitExhaustedPatients has left out for lack of allowance. Without that
+// list, the ledger would measure a depleted cohort as a complete one.
+func (attempt *Attempt) encodeExhaustedPatients(cohort, selected []patient.Index) ([]byte, error) {
+	if len(selected) == len(cohort) {
+		return nil, nil
+	}
+	exhausted, err := attempt.agent.account.ListExhausted(attempt.describeForAccount(), cohort)
+	if err != nil {
+		return nil, err
+	}
+	return patient.EncodeList(sortPatients(exhausted))
+}
+
 // computeMaxNoiseMultiplier returns the sum's noise multiplier if the whole roster survives. No charge is for a higher one.
 func computeMaxNoiseMultiplier(assignment *secagg.Assignment) (float64, error) {
 	context := &assignment.Context

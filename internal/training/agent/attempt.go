@@ -213,21 +213,25 @@ func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Up
 	return update, attempt.wrapError("join", err)
 }
 
-func (attempt *Attempt) joinRoster(ctx context.Context, patients []patient.Index) (*Update, error) {
-	patients, err := attempt.omitExhaustedPatients(ctx, patients)
+func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) (*Update, error) {
+	patients, err := attempt.omitExhaustedPatients(ctx, cohort)
 	if err != nil {
 		return nil, err
 	}
 	patientList, err := patient.EncodeList(patients)
 	if err != nil {
-		return attempt.joinRoster(ctx, sortPatients(patients))
+		return attempt.joinRoster(ctx, sortPatients(cohort))
+	}
+	exhaustedList, err := attempt.encodeExhaustedPatients(cohort, patients)
+	if err != nil {
+		return nil, err
 	}
 	key, err := attempt.agent.getEpochKey(attempt.announcement.GetEpoch())
 	if err != nil {
 		return nil, err
 	}
 	session := key.client.Join(secagg.NewStudy(attempt.feed.spec, attempt.GetID().GetRound()))
-	response, isRelayed, err := attempt.sendJoin(ctx, key, session.GetNonce(), patientList)
+	response, isRelayed, err := attempt.sendJoin(ctx, key, session.GetNonce(), patientList, exhaustedList)
 	if err != nil {
 		return nil, err
 	}
@@ -271,10 +275,10 @@ func (attempt *Attempt) sendJoin(
 	ctx context.Context,
 	key *epochKey,
 	nonce secagg.Nonce,
-	patientList []byte,
+	patientList, exhaustedList []byte,
 ) (response *pomonav1.JoinResponse, isRelayed bool, err error) {
 	request := &pomonav1.JoinRequest{Attempt: attempt.GetID(), JoinNonce: nonce[:], KeyId: key.public.ID[:], PatientList: patientList}
-	request.HasNoEvaluationPatient = attempt.IsEvaluation() && len(patientList) == 0
+	request.HasNoEvaluationPatient, request.ExhaustedPatientList = attempt.IsEvaluation() && len(patientList) == 0, exhaustedList
 	if _, wasSent := key.recipients.LoadOrStore(attempt.announcement.holder.address, nil); !wasSent {
 		request.SignedKey = key.public.Signed
 	}

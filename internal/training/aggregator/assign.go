@@ -43,6 +43,24 @@ func addSlots(slotBits []uint64, indexes []patient.Index) {
 	}
 }
 
+// encodeExhausted returns the patients whom a member has reported as exhausted and none has named, or nil if there is none.
+func encodeExhausted(members []*member, named *patient.Set) []byte {
+	var lists []*patientList
+	for _, member := range members {
+		if member.exhausted != nil {
+			lists, member.exhausted = append(lists, member.exhausted), nil
+		}
+	}
+	if len(lists) == 0 {
+		return nil
+	}
+	defer releaseIndexes(lists)
+	if exhausted := roaring.AndNot(collectPatients(lists), named); !exhausted.IsEmpty() {
+		return patient.EncodeSet(exhausted)
+	}
+	return nil
+}
+
 // assignPatients adds each eligible patient that is not in denied to the mask of one list that names it, because a
 // patient in k updates would cost k² times what the ledger charges. The choice is uniform, secret, and independent for
 // each patient, so that no client gets all patients that several hospitals share. denied must be a subset of

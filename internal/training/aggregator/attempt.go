@@ -74,6 +74,8 @@ type member struct {
 	hasUnconfirmedEmptyList bool
 	// patients belongs to the runner once the member is added, and is immutable after the admission.
 	patients *patientList
+	// exhausted has those whom the client has left out for lack of allowance. It may be nil, and belongs to the runner likewise.
+	exhausted *patientList
 	// uploadLock holds a value while an upload of this client is being read.
 	uploadLock chan struct{}
 }
@@ -187,6 +189,9 @@ func (attempt *attempt) addMember(joining *member) error {
 		return err
 	}
 	spec, namedCount := attempt.definition.spec, len(joining.patients.indexes)
+	if joining.exhausted != nil {
+		namedCount += len(joining.exhausted.indexes)
+	}
 	if err := attempt.checkNamedCountLocked(namedCount); err != nil {
 		return err
 	}

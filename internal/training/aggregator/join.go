@@ -119,7 +119,7 @@ func (aggregator *aggregator) addJoin(
 	if key == nil {
 		return err == nil, err
 	}
-	releaseDecoding, err := attempt.reserveDecoding(patient.CountList(request.GetPatientList()))
+	releaseDecoding, err := attempt.reserveDecoding(patient.CountList(request.GetPatientList()) + patient.CountList(request.GetExhaustedPatientList()))
 	if err != nil {
 		return false, err
 	}
@@ -128,6 +128,12 @@ func (aggregator *aggregator) addJoin(
 	if err != nil {
 		return false, err
 	}
+	var exhausted *patientList
+	if encoded := request.GetExhaustedPatientList(); len(encoded) > 0 {
+		if exhausted, err = aggregator.verifyPatientList(ctx, client.Hospital, encoded); err != nil {
+			return false, err
+		}
+	}
 	return false, attempt.addMember(
 		&member{
 			join:                    join,
@@ -135,6 +141,7 @@ func (aggregator *aggregator) addJoin(
 			hasSignedKey:            len(request.GetSignedKey()) > 0,
 			hasUnconfirmedEmptyList: len(request.GetPatientList()) == 0 && !request.GetHasNoEvaluationPatient(),
 			patients:                patients,
+			exhausted:               exhausted,
 			uploadLock:              make(chan struct{}, 1),
 		},
 	)

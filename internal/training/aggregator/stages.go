@@ -193,7 +193,8 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	}
 	defer releaseIndexes(lists)
 	named := collectPatients(lists)
-	if named.IsEmpty() {
+	exhaustedSet := encodeExhausted(members, named)
+	if named.IsEmpty() && exhaustedSet == nil {
 		runner.recordMissingHospitals(ctx, attempt, members, false)
 		return refusal{reasonNoneNamed, errors.New("the clients named no patient on a reachable shard")}
 	}
@@ -201,7 +202,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	ctx, cancel := context.WithDeadline(ctx, attempt.plan.latestUploadDeadline)
 	defer cancel()
 	reserved, err := runner.aggregator.ledger.ReserveAttempt(ctx,
-		&pomonav1.ReserveAttemptRequest{Attempt: attempt.id, PatientSet: patient.EncodeSet(named)})
+		&pomonav1.ReserveAttemptRequest{Attempt: attempt.id, PatientSet: patient.EncodeSet(named), ExhaustedPatientSet: exhaustedSet})
 	if err != nil {
 		return fmt.Errorf("reserve: %w", err)
 	}

@@ -86,6 +86,8 @@ func startCluster(t *testing.T) *testCluster {
 	_, err = cluster.operator.CreatePolicy(t.Context(),
 		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
 	mustSucceed(t, err)
+	_, err = cluster.operator.UpdateProject(t.Context(), &pomonav1.UpdateProjectRequest{Name: "operator/admin", Share: 1000})
+	mustSucceed(t, err)
 	return cluster
 }
 

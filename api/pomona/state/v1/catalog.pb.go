@@ -40,6 +40,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_AdvanceCeilingCursor
 	//	*CatalogCommand_UpdateArchive
 	//	*CatalogCommand_RestoreCatalog
+	//	*CatalogCommand_Project
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +209,15 @@ func (x *CatalogCommand) GetRestoreCatalog() *RestoreCatalog {
 	return nil
 }
 
+func (x *CatalogCommand) GetProject() *ProjectCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_Project); ok {
+			return x.Project
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -273,6 +283,10 @@ type CatalogCommand_RestoreCatalog struct {
 	RestoreCatalog *RestoreCatalog `protobuf:"bytes,70,opt,name=restore_catalog,json=restoreCatalog,proto3,oneof"`
 }
 
+type CatalogCommand_Project struct {
+	Project *ProjectCommand `protobuf:"bytes,40,opt,name=project,proto3,oneof"`
+}
+
 func (*CatalogCommand_CreatePolicy) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_InitializePlacement) isCatalogCommand_Operation() {}
@@ -301,6 +315,8 @@ func (*CatalogCommand_UpdateArchive) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RestoreCatalog) isCatalogCommand_Operation() {}
 
+func (*CatalogCommand_Project) isCatalogCommand_Operation() {}
+
 type CatalogQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -311,6 +327,9 @@ type CatalogQuery struct {
 	//	*CatalogQuery_GetPerson
 	//	*CatalogQuery_ListUnconfirmedMerges
 	//	*CatalogQuery_ListUncheckedPersons
+	//	*CatalogQuery_ListProjects
+	//	*CatalogQuery_GetProject
+	//	*CatalogQuery_GetGrantWork
 	Operation     isCatalogQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -407,6 +426,33 @@ func (x *CatalogQuery) GetListUncheckedPersons() *ListUncheckedPersons {
 	return nil
 }
 
+func (x *CatalogQuery) GetListProjects() *ListProjects {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogQuery_ListProjects); ok {
+			return x.ListProjects
+		}
+	}
+	return nil
+}
+
+func (x *CatalogQuery) GetGetProject() *GetProject {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogQuery_GetProject); ok {
+			return x.GetProject
+		}
+	}
+	return nil
+}
+
+func (x *CatalogQuery) GetGetGrantWork() *GetGrantWork {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogQuery_GetGrantWork); ok {
+			return x.GetGrantWork
+		}
+	}
+	return nil
+}
+
 type isCatalogQuery_Operation interface {
 	isCatalogQuery_Operation()
 }
@@ -435,6 +481,18 @@ type CatalogQuery_ListUncheckedPersons struct {
 	ListUncheckedPersons *ListUncheckedPersons `protobuf:"bytes,52,opt,name=list_unchecked_persons,json=listUncheckedPersons,proto3,oneof"`
 }
 
+type CatalogQuery_ListProjects struct {
+	ListProjects *ListProjects `protobuf:"bytes,40,opt,name=list_projects,json=listProjects,proto3,oneof"`
+}
+
+type CatalogQuery_GetProject struct {
+	GetProject *GetProject `protobuf:"bytes,41,opt,name=get_project,json=getProject,proto3,oneof"`
+}
+
+type CatalogQuery_GetGrantWork struct {
+	GetGrantWork *GetGrantWork `protobuf:"bytes,42,opt,name=get_grant_work,json=getGrantWork,proto3,oneof"`
+}
+
 func (*CatalogQuery_ListPolicies) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_GetPlacement) isCatalogQuery_Operation() {}
@@ -446,6 +504,12 @@ func (*CatalogQuery_GetPerson) isCatalogQuery_Operation() {}
 func (*CatalogQuery_ListUnconfirmedMerges) isCatalogQuery_Operation() {}
 
 func (*CatalogQuery_ListUncheckedPersons) isCatalogQuery_Operation() {}
+
+func (*CatalogQuery_ListProjects) isCatalogQuery_Operation() {}
+
+func (*CatalogQuery_GetProject) isCatalogQuery_Operation() {}
+
+func (*CatalogQuery_GetGrantWork) isCatalogQuery_Operation() {}
 
 // CatalogResult answers a command or a query.
 type CatalogResult struct {
@@ -467,8 +531,10 @@ type CatalogResult struct {
 	// For ListUnconfirmedMerges. For RecordMerge: that merge, if it is unconfirmed.
 	UnconfirmedMerges []*RecordMerge  `protobuf:"bytes,51,rep,name=unconfirmed_merges,json=unconfirmedMerges,proto3" json:"unconfirmed_merges,omitempty"`
 	UncheckedPersons  []*PersonRecord `protobuf:"bytes,52,rep,name=unchecked_persons,json=uncheckedPersons,proto3" json:"unchecked_persons,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For the operations on projects.
+	Project       *ProjectResult `protobuf:"bytes,40,opt,name=project,proto3" json:"project,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogResult) Reset() {
@@ -564,6 +630,13 @@ func (x *CatalogResult) GetUncheckedPersons() []*PersonRecord {
 	return nil
 }
 
+func (x *CatalogResult) GetProject() *ProjectResult {
+	if x != nil {
+		return x.Project
+	}
+	return nil
+}
+
 // CreatePolicy appends a policy. Repeating a request changes nothing, and
 // another request for the same name is a conflict.
 type CreatePolicy struct {
@@ -627,9 +700,11 @@ type RestoreCatalog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The policies that the other groups have stored, in any order. The catalog
 	// adopts those that it lacks, and their later ceilings.
-	Policies      []*v1.Policy `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Policies []*v1.Policy `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	// The number of the last ProjectChange in the audit log. Later changes follow it.
+	ProjectChangeNumber uint64 `protobuf:"varint,40,opt,name=project_change_number,json=projectChangeNumber,proto3" json:"project_change_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreCatalog) Reset() {
@@ -669,14 +744,25 @@ func (x *RestoreCatalog) GetPolicies() []*v1.Policy {
 	return nil
 }
 
-// UpdatePolicy changes a policy's ceiling, unless its request_id is recent.
+func (x *RestoreCatalog) GetProjectChangeNumber() uint64 {
+	if x != nil {
+		return x.ProjectChangeNumber
+	}
+	return 0
+}
+
+// UpdatePolicy changes a policy's settings, unless its request_id is recent.
 type UpdatePolicy struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	MaxAllowanceShare float64                `protobuf:"fixed64,2,opt,name=max_allowance_share,json=maxAllowanceShare,proto3" json:"max_allowance_share,omitempty"`
 	RequestId         uint64                 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set from version 4, with which a max_allowance_share of zero keeps the ceiling.
+	Caller           *Caller  `protobuf:"bytes,40,opt,name=caller,proto3" json:"caller,omitempty"`
+	UnlockPerYear    *float64 `protobuf:"fixed64,41,opt,name=unlock_per_year,json=unlockPerYear,proto3,oneof" json:"unlock_per_year,omitempty"`
+	TransactionFloor *float64 `protobuf:"fixed64,42,opt,name=transaction_floor,json=transactionFloor,proto3,oneof" json:"transaction_floor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdatePolicy) Reset() {
@@ -726,6 +812,27 @@ func (x *UpdatePolicy) GetMaxAllowanceShare() float64 {
 func (x *UpdatePolicy) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *UpdatePolicy) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *UpdatePolicy) GetUnlockPerYear() float64 {
+	if x != nil && x.UnlockPerYear != nil {
+		return *x.UnlockPerYear
+	}
+	return 0
+}
+
+func (x *UpdatePolicy) GetTransactionFloor() float64 {
+	if x != nil && x.TransactionFloor != nil {
+		return *x.TransactionFloor
 	}
 	return 0
 }
@@ -1965,7 +2072,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x17pomona/v1/archive.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\x87\b\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/project.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x17pomona/v1/archive.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xc4\b\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -1982,8 +2089,9 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\rconfirm_merge\x183 \x01(\v2\x1d.pomona.state.v1.ConfirmMergeH\x00R\fconfirmMerge\x12]\n" +
 	"\x16advance_ceiling_cursor\x184 \x01(\v2%.pomona.state.v1.AdvanceCeilingCursorH\x00R\x14advanceCeilingCursor\x12C\n" +
 	"\x0eupdate_archive\x18P \x01(\v2\x1a.pomona.v1.ArchiveSettingsH\x00R\rupdateArchive\x12J\n" +
-	"\x0frestore_catalog\x18F \x01(\v2\x1f.pomona.state.v1.RestoreCatalogH\x00R\x0erestoreCatalogB\v\n" +
-	"\toperation\"\xe9\x03\n" +
+	"\x0frestore_catalog\x18F \x01(\v2\x1f.pomona.state.v1.RestoreCatalogH\x00R\x0erestoreCatalog\x12;\n" +
+	"\aproject\x18( \x01(\v2\x1f.pomona.state.v1.ProjectCommandH\x00R\aprojectB\v\n" +
+	"\toperation\"\xb6\x05\n" +
 	"\fCatalogQuery\x12E\n" +
 	"\rlist_policies\x18\x01 \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\flistPolicies\x12D\n" +
 	"\rget_placement\x18\x02 \x01(\v2\x1d.pomona.state.v1.GetPlacementH\x00R\fgetPlacement\x12A\n" +
@@ -1991,8 +2099,12 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"get_person\x182 \x01(\v2\x1a.pomona.state.v1.GetPersonH\x00R\tgetPerson\x12`\n" +
 	"\x17list_unconfirmed_merges\x183 \x01(\v2&.pomona.state.v1.ListUnconfirmedMergesH\x00R\x15listUnconfirmedMerges\x12]\n" +
-	"\x16list_unchecked_persons\x184 \x01(\v2%.pomona.state.v1.ListUncheckedPersonsH\x00R\x14listUncheckedPersonsB\v\n" +
-	"\toperation\"\xe4\x03\n" +
+	"\x16list_unchecked_persons\x184 \x01(\v2%.pomona.state.v1.ListUncheckedPersonsH\x00R\x14listUncheckedPersons\x12D\n" +
+	"\rlist_projects\x18( \x01(\v2\x1d.pomona.state.v1.ListProjectsH\x00R\flistProjects\x12>\n" +
+	"\vget_project\x18) \x01(\v2\x1b.pomona.state.v1.GetProjectH\x00R\n" +
+	"getProject\x12E\n" +
+	"\x0eget_grant_work\x18* \x01(\v2\x1d.pomona.state.v1.GetGrantWorkH\x00R\fgetGrantWorkB\v\n" +
+	"\toperation\"\x9e\x04\n" +
 	"\rCatalogResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x128\n" +
@@ -2002,17 +2114,24 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x10manifest_digests\x18\x16 \x03(\fR\x0fmanifestDigests\x125\n" +
 	"\x06person\x182 \x01(\v2\x1d.pomona.state.v1.PersonRecordR\x06person\x12K\n" +
 	"\x12unconfirmed_merges\x183 \x03(\v2\x1c.pomona.state.v1.RecordMergeR\x11unconfirmedMerges\x12J\n" +
-	"\x11unchecked_persons\x184 \x03(\v2\x1d.pomona.state.v1.PersonRecordR\x10uncheckedPersons\"v\n" +
+	"\x11unchecked_persons\x184 \x03(\v2\x1d.pomona.state.v1.PersonRecordR\x10uncheckedPersons\x128\n" +
+	"\aproject\x18( \x01(\v2\x1e.pomona.state.v1.ProjectResultR\aproject\"v\n" +
 	"\fCreatePolicy\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
-	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"?\n" +
+	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"s\n" +
 	"\x0eRestoreCatalog\x12-\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"q\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x122\n" +
+	"\x15project_change_number\x18( \x01(\x04R\x13projectChangeNumber\"\xab\x02\n" +
 	"\fUpdatePolicy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x13max_allowance_share\x18\x02 \x01(\x01R\x11maxAllowanceShare\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\xd4\x01\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x12/\n" +
+	"\x06caller\x18( \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12+\n" +
+	"\x0funlock_per_year\x18) \x01(\x01H\x00R\runlockPerYear\x88\x01\x01\x120\n" +
+	"\x11transaction_floor\x18* \x01(\x01H\x01R\x10transactionFloor\x88\x01\x01B\x12\n" +
+	"\x10_unlock_per_yearB\x14\n" +
+	"\x12_transaction_floor\"\xd4\x01\n" +
 	"\x10PolicyParameters\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\aepsilon\x18\x02 \x01(\x01H\x00R\aepsilon\x12'\n" +
@@ -2133,11 +2252,16 @@ var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*GetPerson)(nil),              // 24: pomona.state.v1.GetPerson
 	(*PersonRecord)(nil),           // 25: pomona.state.v1.PersonRecord
 	(*v1.ArchiveSettings)(nil),     // 26: pomona.v1.ArchiveSettings
-	(*v1.ListPoliciesRequest)(nil), // 27: pomona.v1.ListPoliciesRequest
-	(*v1.Error)(nil),               // 28: pomona.v1.Error
-	(*v1.Policy)(nil),              // 29: pomona.v1.Policy
-	(*v1.LedgerNode)(nil),          // 30: pomona.v1.LedgerNode
-	(*Caller)(nil),                 // 31: pomona.state.v1.Caller
+	(*ProjectCommand)(nil),         // 27: pomona.state.v1.ProjectCommand
+	(*v1.ListPoliciesRequest)(nil), // 28: pomona.v1.ListPoliciesRequest
+	(*ListProjects)(nil),           // 29: pomona.state.v1.ListProjects
+	(*GetProject)(nil),             // 30: pomona.state.v1.GetProject
+	(*GetGrantWork)(nil),           // 31: pomona.state.v1.GetGrantWork
+	(*v1.Error)(nil),               // 32: pomona.v1.Error
+	(*v1.Policy)(nil),              // 33: pomona.v1.Policy
+	(*ProjectResult)(nil),          // 34: pomona.state.v1.ProjectResult
+	(*Caller)(nil),                 // 35: pomona.state.v1.Caller
+	(*v1.LedgerNode)(nil),          // 36: pomona.v1.LedgerNode
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
@@ -2153,37 +2277,43 @@ var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	22, // 10: pomona.state.v1.CatalogCommand.advance_ceiling_cursor:type_name -> pomona.state.v1.AdvanceCeilingCursor
 	26, // 11: pomona.state.v1.CatalogCommand.update_archive:type_name -> pomona.v1.ArchiveSettings
 	4,  // 12: pomona.state.v1.CatalogCommand.restore_catalog:type_name -> pomona.state.v1.RestoreCatalog
-	27, // 13: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	13, // 14: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	10, // 15: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
-	24, // 16: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
-	21, // 17: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
-	23, // 18: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
-	28, // 19: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	29, // 20: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	14, // 21: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	25, // 22: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
-	19, // 23: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
-	25, // 24: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
-	6,  // 25: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	29, // 26: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	29, // 27: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
-	30, // 28: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 29: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	14, // 30: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	29, // 31: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	14, // 32: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	30, // 33: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	16, // 34: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	30, // 35: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
-	26, // 36: pomona.state.v1.Placement.archive:type_name -> pomona.v1.ArchiveSettings
-	16, // 37: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	31, // 38: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	27, // 13: pomona.state.v1.CatalogCommand.project:type_name -> pomona.state.v1.ProjectCommand
+	28, // 14: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	13, // 15: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	10, // 16: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
+	24, // 17: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
+	21, // 18: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
+	23, // 19: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
+	29, // 20: pomona.state.v1.CatalogQuery.list_projects:type_name -> pomona.state.v1.ListProjects
+	30, // 21: pomona.state.v1.CatalogQuery.get_project:type_name -> pomona.state.v1.GetProject
+	31, // 22: pomona.state.v1.CatalogQuery.get_grant_work:type_name -> pomona.state.v1.GetGrantWork
+	32, // 23: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	33, // 24: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	14, // 25: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	25, // 26: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
+	19, // 27: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
+	25, // 28: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
+	34, // 29: pomona.state.v1.CatalogResult.project:type_name -> pomona.state.v1.ProjectResult
+	6,  // 30: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	33, // 31: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	33, // 32: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
+	35, // 33: pomona.state.v1.UpdatePolicy.caller:type_name -> pomona.state.v1.Caller
+	36, // 34: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 35: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	14, // 36: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	33, // 37: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	14, // 38: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	36, // 39: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	16, // 40: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	36, // 41: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
+	26, // 42: pomona.state.v1.Placement.archive:type_name -> pomona.v1.ArchiveSettings
+	16, // 43: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	35, // 44: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -2191,6 +2321,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 	if File_pomona_state_v1_catalog_proto != nil {
 		return
 	}
+	file_pomona_state_v1_project_proto_init()
 	file_pomona_state_v1_shard_proto_init()
 	file_pomona_state_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogCommand_CreatePolicy)(nil),
@@ -2207,6 +2338,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_AdvanceCeilingCursor)(nil),
 		(*CatalogCommand_UpdateArchive)(nil),
 		(*CatalogCommand_RestoreCatalog)(nil),
+		(*CatalogCommand_Project)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogQuery_ListPolicies)(nil),
@@ -2215,7 +2347,11 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogQuery_GetPerson)(nil),
 		(*CatalogQuery_ListUnconfirmedMerges)(nil),
 		(*CatalogQuery_ListUncheckedPersons)(nil),
+		(*CatalogQuery_ListProjects)(nil),
+		(*CatalogQuery_GetProject)(nil),
+		(*CatalogQuery_GetGrantWork)(nil),
 	}
+	file_pomona_state_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{}
 	file_pomona_state_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{
 		(*PolicyParameters_Epsilon)(nil),
 		(*PolicyParameters_CapacityUnits)(nil),

@@ -154,6 +154,9 @@ type DecisionCommand struct {
 	//	*DecisionCommand_RestoreGroup
 	//	*DecisionCommand_SealHistory
 	//	*DecisionCommand_DropHistory
+	//	*DecisionCommand_UpdateGrant
+	//	*DecisionCommand_CloseGrant
+	//	*DecisionCommand_RecordProjectChanges
 	Operation isDecisionCommand_Operation `protobuf_oneof:"operation"`
 	// Staged before the operation, as if each were a command of its own. The
 	// rejection of one is the command's result.
@@ -406,6 +409,33 @@ func (x *DecisionCommand) GetDropHistory() *DropHistory {
 	return nil
 }
 
+func (x *DecisionCommand) GetUpdateGrant() *UpdateGrant {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_UpdateGrant); ok {
+			return x.UpdateGrant
+		}
+	}
+	return nil
+}
+
+func (x *DecisionCommand) GetCloseGrant() *CloseGrant {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_CloseGrant); ok {
+			return x.CloseGrant
+		}
+	}
+	return nil
+}
+
+func (x *DecisionCommand) GetRecordProjectChanges() *RecordProjectChanges {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_RecordProjectChanges); ok {
+			return x.RecordProjectChanges
+		}
+	}
+	return nil
+}
+
 func (x *DecisionCommand) GetAttachedChunks() []*StageChunk {
 	if x != nil {
 		return x.AttachedChunks
@@ -509,6 +539,18 @@ type DecisionCommand_DropHistory struct {
 	DropHistory *DropHistory `protobuf:"bytes,81,opt,name=drop_history,json=dropHistory,proto3,oneof"`
 }
 
+type DecisionCommand_UpdateGrant struct {
+	UpdateGrant *UpdateGrant `protobuf:"bytes,90,opt,name=update_grant,json=updateGrant,proto3,oneof"`
+}
+
+type DecisionCommand_CloseGrant struct {
+	CloseGrant *CloseGrant `protobuf:"bytes,91,opt,name=close_grant,json=closeGrant,proto3,oneof"`
+}
+
+type DecisionCommand_RecordProjectChanges struct {
+	RecordProjectChanges *RecordProjectChanges `protobuf:"bytes,92,opt,name=record_project_changes,json=recordProjectChanges,proto3,oneof"`
+}
+
 func (*DecisionCommand_AdvanceClock) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_StageChunk) isDecisionCommand_Operation() {}
@@ -555,6 +597,12 @@ func (*DecisionCommand_SealHistory) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_DropHistory) isDecisionCommand_Operation() {}
 
+func (*DecisionCommand_UpdateGrant) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_CloseGrant) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_RecordProjectChanges) isDecisionCommand_Operation() {}
+
 type DecisionQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -577,6 +625,7 @@ type DecisionQuery struct {
 	//	*DecisionQuery_ReadChunk
 	//	*DecisionQuery_ReadHistory
 	//	*DecisionQuery_DeriveSalts
+	//	*DecisionQuery_ListOpenStudies
 	Operation isDecisionQuery_Operation `protobuf_oneof:"operation"`
 	// Bounds list_studies. A node of version 2 ignores it, and lists all.
 	StudyPage *StudyPage `protobuf:"bytes,70,opt,name=study_page,json=studyPage,proto3" json:"study_page,omitempty"`
@@ -788,6 +837,15 @@ func (x *DecisionQuery) GetDeriveSalts() *DeriveSalts {
 	return nil
 }
 
+func (x *DecisionQuery) GetListOpenStudies() *ListOpenStudies {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_ListOpenStudies); ok {
+			return x.ListOpenStudies
+		}
+	}
+	return nil
+}
+
 func (x *DecisionQuery) GetStudyPage() *StudyPage {
 	if x != nil {
 		return x.StudyPage
@@ -889,6 +947,10 @@ type DecisionQuery_DeriveSalts struct {
 	DeriveSalts *DeriveSalts `protobuf:"bytes,81,opt,name=derive_salts,json=deriveSalts,proto3,oneof"`
 }
 
+type DecisionQuery_ListOpenStudies struct {
+	ListOpenStudies *ListOpenStudies `protobuf:"bytes,90,opt,name=list_open_studies,json=listOpenStudies,proto3,oneof"`
+}
+
 func (*DecisionQuery_GetOutcome) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ResolveHolds) isDecisionQuery_Operation() {}
@@ -924,6 +986,8 @@ func (*DecisionQuery_ReadChunk) isDecisionQuery_Operation() {}
 func (*DecisionQuery_ReadHistory) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_DeriveSalts) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_ListOpenStudies) isDecisionQuery_Operation() {}
 
 // StudyPage selects the studies that follow after_name, up to max_bytes.
 type StudyPage struct {
@@ -1033,7 +1097,9 @@ type DecisionResult struct {
 	HistoryPage *HistoryPage  `protobuf:"bytes,80,opt,name=history_page,json=historyPage,proto3" json:"history_page,omitempty"`
 	Sealed      *SealedLookup `protobuf:"bytes,81,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// For list_attempts with ignores_sealed, without latest_record.
-	DroppedStudy  *DroppedStudy `protobuf:"bytes,82,opt,name=dropped_study,json=droppedStudy,proto3" json:"dropped_study,omitempty"`
+	DroppedStudy *DroppedStudy `protobuf:"bytes,82,opt,name=dropped_study,json=droppedStudy,proto3" json:"dropped_study,omitempty"`
+	// For CloseGrant and ListOpenStudies.
+	GrantResult   *GrantResult `protobuf:"bytes,90,opt,name=grant_result,json=grantResult,proto3" json:"grant_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1337,13 @@ func (x *DecisionResult) GetDroppedStudy() *DroppedStudy {
 	return nil
 }
 
+func (x *DecisionResult) GetGrantResult() *GrantResult {
+	if x != nil {
+		return x.GrantResult
+	}
+	return nil
+}
+
 // Subject is what a transaction is for.
 type Subject struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1366,9 +1439,12 @@ type Reservation struct {
 	Admitted []*ShardPatients `protobuf:"bytes,4,rep,name=admitted,proto3" json:"admitted,omitempty"`
 	// The patients of a Presumption that is neither confirmed nor retracted. The
 	// outcome's state is OPEN, but the caller may have seen them as admitted.
-	Presumed      []*ShardPatients `protobuf:"bytes,40,rep,name=presumed,proto3" json:"presumed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Presumed []*ShardPatients `protobuf:"bytes,40,rep,name=presumed,proto3" json:"presumed,omitempty"`
+	// As in Reserve.
+	FloorUnits      []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
+	CountsExhausted bool     `protobuf:"varint,91,opt,name=counts_exhausted,json=countsExhausted,proto3" json:"counts_exhausted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reservation) Reset() {
@@ -1434,6 +1510,20 @@ func (x *Reservation) GetPresumed() []*ShardPatients {
 		return x.Presumed
 	}
 	return nil
+}
+
+func (x *Reservation) GetFloorUnits() []uint64 {
+	if x != nil {
+		return x.FloorUnits
+	}
+	return nil
+}
+
+func (x *Reservation) GetCountsExhausted() bool {
+	if x != nil {
+		return x.CountsExhausted
+	}
+	return false
 }
 
 type ShardPatients struct {
@@ -1936,6 +2026,8 @@ type OpenTransaction struct {
 	// Set from version 3. The transaction opens only if at least this many of
 	// shards have room in their queues of decisions.
 	MinShardCount uint32 `protobuf:"varint,37,opt,name=min_shard_count,json=minShardCount,proto3" json:"min_shard_count,omitempty"`
+	// As in Reserve.
+	FloorUnits    []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2052,6 +2144,13 @@ func (x *OpenTransaction) GetMinShardCount() uint32 {
 		return x.MinShardCount
 	}
 	return 0
+}
+
+func (x *OpenTransaction) GetFloorUnits() []uint64 {
+	if x != nil {
+		return x.FloorUnits
+	}
+	return nil
 }
 
 // GrantSequences gives the proposer sequence numbers under which it may reserve
@@ -2433,8 +2532,10 @@ type OpenAttempt struct {
 	WallTimeUnixMs int64    `protobuf:"varint,7,opt,name=wall_time_unix_ms,json=wallTimeUnixMs,proto3" json:"wall_time_unix_ms,omitempty"`
 	// See RequirePolicies.
 	PolicyVersion uint64 `protobuf:"varint,36,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in Reserve.
+	CountsExhausted bool `protobuf:"varint,90,opt,name=counts_exhausted,json=countsExhausted,proto3" json:"counts_exhausted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OpenAttempt) Reset() {
@@ -2530,6 +2631,13 @@ func (x *OpenAttempt) GetPolicyVersion() uint64 {
 	return 0
 }
 
+func (x *OpenAttempt) GetCountsExhausted() bool {
+	if x != nil {
+		return x.CountsExhausted
+	}
+	return false
+}
+
 // Admit records shards' answers to Reserve. A large set takes several
 // commands. The first final one fixes the admitted set, and later ones change
 // nothing. A shard that is not in it releases any hold that it has.
@@ -2543,7 +2651,10 @@ type Admit struct {
 	// With final: the shards whose answers the proposer has, in ascending order.
 	AnsweredShards []uint32 `protobuf:"varint,5,rep,packed,name=answered_shards,json=answeredShards,proto3" json:"answered_shards,omitempty"`
 	// Applied first. While a presumption stands, a final Admit needs every shard.
-	Report        *PresumptionReport `protobuf:"bytes,40,opt,name=report,proto3" json:"report,omitempty"`
+	Report *PresumptionReport `protobuf:"bytes,40,opt,name=report,proto3" json:"report,omitempty"`
+	// With final, for an attempt with counts_exhausted: the sums over answered_shards.
+	// Above the study's max_denied_percent, the attempt aborts and the study pauses.
+	Exhaustion    *Exhaustion `protobuf:"bytes,90,opt,name=exhaustion,proto3" json:"exhaustion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2616,6 +2727,13 @@ func (x *Admit) GetAnsweredShards() []uint32 {
 func (x *Admit) GetReport() *PresumptionReport {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *Admit) GetExhaustion() *Exhaustion {
+	if x != nil {
+		return x.Exhaustion
 	}
 	return nil
 }
@@ -3368,6 +3486,8 @@ type SetStudyState struct {
 	// A command that repeats a recent nonzero value has no effect.
 	RequestId        uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	AllowNoisyRounds *bool  `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3,oneof" json:"allow_noisy_rounds,omitempty"`
+	// If not zero, replaces the study's.
+	MaxDeniedPercent uint32 `protobuf:"varint,90,opt,name=max_denied_percent,json=maxDeniedPercent,proto3" json:"max_denied_percent,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3428,6 +3548,13 @@ func (x *SetStudyState) GetAllowNoisyRounds() bool {
 		return *x.AllowNoisyRounds
 	}
 	return false
+}
+
+func (x *SetStudyState) GetMaxDeniedPercent() uint32 {
+	if x != nil {
+		return x.MaxDeniedPercent
+	}
+	return 0
 }
 
 // FailRound ends a charged round that cannot be released.
@@ -3577,14 +3704,18 @@ type CreateStudy struct {
 	// If set, a round whose number is a multiple of it has OpenAttempt's
 	// evaluation_cost_units.
 	EvaluationInterval uint64 `protobuf:"varint,45,opt,name=evaluation_interval,json=evaluationInterval,proto3" json:"evaluation_interval,omitempty"`
-	// The one field that SetStudyState can change in a stored definition.
+	// SetStudyState can change it in a stored definition.
 	AllowNoisyRounds bool `protobuf:"varint,30,opt,name=allow_noisy_rounds,json=allowNoisyRounds,proto3" json:"allow_noisy_rounds,omitempty"`
 	// As in pomona.v1.Study. The state machine only stores it.
 	CeilingShares []float64 `protobuf:"fixed64,20,rep,packed,name=ceiling_shares,json=ceilingShares,proto3" json:"ceiling_shares,omitempty"`
 	// See RequirePolicies.
 	PolicyVersion uint64 `protobuf:"varint,36,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set from version 4. UpdateGrant and CloseGrant change it in a stored definition.
+	Grant *StudyGrant `protobuf:"bytes,90,opt,name=grant,proto3" json:"grant,omitempty"`
+	// As in pomona.v1.Study, until SetStudyState replaces it.
+	MaxDeniedPercent uint32 `protobuf:"varint,91,opt,name=max_denied_percent,json=maxDeniedPercent,proto3" json:"max_denied_percent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CreateStudy) Reset() {
@@ -3697,6 +3828,20 @@ func (x *CreateStudy) GetCeilingShares() []float64 {
 func (x *CreateStudy) GetPolicyVersion() uint64 {
 	if x != nil {
 		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *CreateStudy) GetGrant() *StudyGrant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *CreateStudy) GetMaxDeniedPercent() uint32 {
+	if x != nil {
+		return x.MaxDeniedPercent
 	}
 	return 0
 }
@@ -4832,8 +4977,14 @@ type StudyRecord struct {
 	// An evaluation round was skipped after the latest version, so that version's
 	// survivors do not enter earlier_survivor_hashes.
 	SkippedSinceRelease bool `protobuf:"varint,53,opt,name=skipped_since_release,json=skippedSinceRelease,proto3" json:"skipped_since_release,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The fields below are set from version 4, and are as in pomona.v1.Study.
+	DeniedPercent     uint32 `protobuf:"varint,90,opt,name=denied_percent,json=deniedPercent,proto3" json:"denied_percent,omitempty"`
+	PeakDeniedPercent uint32 `protobuf:"varint,91,opt,name=peak_denied_percent,json=peakDeniedPercent,proto3" json:"peak_denied_percent,omitempty"`
+	FailureReason     string `protobuf:"bytes,92,opt,name=failure_reason,json=failureReason,proto3" json:"failure_reason,omitempty"`
+	// If not zero, replaces definition.max_denied_percent.
+	AcceptedDeniedPercent uint32 `protobuf:"varint,93,opt,name=accepted_denied_percent,json=acceptedDeniedPercent,proto3" json:"accepted_denied_percent,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StudyRecord) Reset() {
@@ -5032,6 +5183,34 @@ func (x *StudyRecord) GetSkippedSinceRelease() bool {
 		return x.SkippedSinceRelease
 	}
 	return false
+}
+
+func (x *StudyRecord) GetDeniedPercent() uint32 {
+	if x != nil {
+		return x.DeniedPercent
+	}
+	return 0
+}
+
+func (x *StudyRecord) GetPeakDeniedPercent() uint32 {
+	if x != nil {
+		return x.PeakDeniedPercent
+	}
+	return 0
+}
+
+func (x *StudyRecord) GetFailureReason() string {
+	if x != nil {
+		return x.FailureReason
+	}
+	return ""
+}
+
+func (x *StudyRecord) GetAcceptedDeniedPercent() uint32 {
+	if x != nil {
+		return x.AcceptedDeniedPercent
+	}
+	return 0
 }
 
 type ModelRecord struct {
@@ -5348,7 +5527,7 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/history.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\x83\r\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/grant.proto\x1a\x1dpomona/state/v1/history.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xe5\x0e\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -5377,9 +5556,13 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\rrestore_chunk\x18F \x01(\v2\x1d.pomona.state.v1.RestoreChunkH\x00R\frestoreChunk\x12D\n" +
 	"\rrestore_group\x18G \x01(\v2\x1d.pomona.state.v1.RestoreGroupH\x00R\frestoreGroup\x12A\n" +
 	"\fseal_history\x18P \x01(\v2\x1c.pomona.state.v1.SealHistoryH\x00R\vsealHistory\x12A\n" +
-	"\fdrop_history\x18Q \x01(\v2\x1c.pomona.state.v1.DropHistoryH\x00R\vdropHistory\x12D\n" +
+	"\fdrop_history\x18Q \x01(\v2\x1c.pomona.state.v1.DropHistoryH\x00R\vdropHistory\x12A\n" +
+	"\fupdate_grant\x18Z \x01(\v2\x1c.pomona.state.v1.UpdateGrantH\x00R\vupdateGrant\x12>\n" +
+	"\vclose_grant\x18[ \x01(\v2\x1b.pomona.state.v1.CloseGrantH\x00R\n" +
+	"closeGrant\x12]\n" +
+	"\x16record_project_changes\x18\\ \x01(\v2%.pomona.state.v1.RecordProjectChangesH\x00R\x14recordProjectChanges\x12D\n" +
 	"\x0fattached_chunks\x18< \x03(\v2\x1b.pomona.state.v1.StageChunkR\x0eattachedChunksB\v\n" +
-	"\toperation\"\xdd\v\n" +
+	"\toperation\"\xad\f\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
 	"getOutcome\x12D\n" +
@@ -5402,7 +5585,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"read_chunk\x18< \x01(\v2\x1a.pomona.state.v1.ReadChunkH\x00R\treadChunk\x12A\n" +
 	"\fread_history\x18P \x01(\v2\x1c.pomona.state.v1.ReadHistoryH\x00R\vreadHistory\x12A\n" +
-	"\fderive_salts\x18Q \x01(\v2\x1c.pomona.state.v1.DeriveSaltsH\x00R\vderiveSalts\x129\n" +
+	"\fderive_salts\x18Q \x01(\v2\x1c.pomona.state.v1.DeriveSaltsH\x00R\vderiveSalts\x12N\n" +
+	"\x11list_open_studies\x18Z \x01(\v2 .pomona.state.v1.ListOpenStudiesH\x00R\x0flistOpenStudies\x129\n" +
 	"\n" +
 	"study_page\x18F \x01(\v2\x1a.pomona.state.v1.StudyPageR\tstudyPage\x12%\n" +
 	"\x0eignores_sealed\x18R \x01(\bR\rignoresSealed\x12*\n" +
@@ -5411,7 +5595,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\tStudyPage\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xe8\f\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xa9\r\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -5446,18 +5630,22 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x10has_more_studies\x18F \x01(\bR\x0ehasMoreStudies\x12?\n" +
 	"\fhistory_page\x18P \x01(\v2\x1c.pomona.state.v1.HistoryPageR\vhistoryPage\x125\n" +
 	"\x06sealed\x18Q \x01(\v2\x1d.pomona.state.v1.SealedLookupR\x06sealed\x12B\n" +
-	"\rdropped_study\x18R \x01(\v2\x1d.pomona.state.v1.DroppedStudyR\fdroppedStudy\"\x81\x01\n" +
+	"\rdropped_study\x18R \x01(\v2\x1d.pomona.state.v1.DroppedStudyR\fdroppedStudy\x12?\n" +
+	"\fgrant_result\x18Z \x01(\v2\x1c.pomona.state.v1.GrantResultR\vgrantResult\"\x81\x01\n" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
-	"\x04kind\"\xd8\x01\n" +
+	"\x04kind\"\xa4\x02\n" +
 	"\vReservation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12:\n" +
 	"\badmitted\x18\x04 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\x12:\n" +
-	"\bpresumed\x18( \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpresumed\"\xc0\x01\n" +
+	"\bpresumed\x18( \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpresumed\x12\x1f\n" +
+	"\vfloor_units\x18Z \x03(\x04R\n" +
+	"floorUnits\x12)\n" +
+	"\x10counts_exhausted\x18[ \x01(\bR\x0fcountsExhausted\"\xc0\x01\n" +
 	"\rShardPatients\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
@@ -5494,7 +5682,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x10recovered_models\x18\x02 \x03(\v2\x1c.pomona.state.v1.ModelRecordR\x0frecoveredModels\x124\n" +
 	"\x16unrecorded_round_count\x18\x03 \x01(\x04R\x14unrecordedRoundCount\x122\n" +
 	"\x15unrecorded_cost_units\x18\x04 \x03(\x04R\x13unrecordedCostUnits\x12>\n" +
-	"\x0foptimizer_state\x18\x06 \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerStateJ\x04\b\x05\x10\x06\"\xde\x03\n" +
+	"\x0foptimizer_state\x18\x06 \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerStateJ\x04\b\x05\x10\x06\"\xff\x03\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -5509,7 +5697,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x06report\x18) \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\x12\x18\n" +
 	"\asampled\x182 \x01(\bR\asampled\x12%\n" +
 	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\x12&\n" +
-	"\x0fmin_shard_count\x18% \x01(\rR\rminShardCount\"X\n" +
+	"\x0fmin_shard_count\x18% \x01(\rR\rminShardCount\x12\x1f\n" +
+	"\vfloor_units\x18Z \x03(\x04R\n" +
+	"floorUnits\"X\n" +
 	"\x0eGrantSequences\x12%\n" +
 	"\x0esequence_count\x18\x01 \x01(\rR\rsequenceCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -5534,7 +5724,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\x04R\x04slot\"\xe6\x02\n" +
+	"\x04slot\x18\x04 \x01(\x04R\x04slot\"\x91\x03\n" +
 	"\vOpenAttempt\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.pomona.state.v1.AttemptOpeningR\arequest\x12\x1d\n" +
 	"\n" +
@@ -5546,7 +5736,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\x04R\ttimeoutMs\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12)\n" +
 	"\x11wall_time_unix_ms\x18\a \x01(\x03R\x0ewallTimeUnixMs\x12%\n" +
-	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"\x93\x02\n" +
+	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\x12)\n" +
+	"\x10counts_exhausted\x18Z \x01(\bR\x0fcountsExhausted\"\xd0\x02\n" +
 	"\x05Admit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12:\n" +
 	"\badmitted\x18\x02 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\badmitted\x12\x14\n" +
@@ -5554,7 +5745,10 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\vnamed_count\x18\x04 \x01(\x04R\n" +
 	"namedCount\x12'\n" +
 	"\x0fanswered_shards\x18\x05 \x03(\rR\x0eansweredShards\x12:\n" +
-	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\"\x9c\x04\n" +
+	"\x06report\x18( \x01(\v2\".pomona.state.v1.PresumptionReportR\x06report\x12;\n" +
+	"\n" +
+	"exhaustion\x18Z \x01(\v2\x1b.pomona.state.v1.ExhaustionR\n" +
+	"exhaustion\"\x9c\x04\n" +
 	"\x06Commit\x122\n" +
 	"\asubject\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectR\asubject\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -5613,13 +5807,14 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"other_load\x18\x05 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMoves\x126\n" +
 	"\x17accepts_unstarted_study\x18\a \x01(\bR\x15acceptsUnstartedStudy\x12'\n" +
-	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudies\"\xbb\x01\n" +
+	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudies\"\xe9\x01\n" +
 	"\rSetStudyState\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x121\n" +
-	"\x12allow_noisy_rounds\x18\x1e \x01(\bH\x00R\x10allowNoisyRounds\x88\x01\x01B\x15\n" +
+	"\x12allow_noisy_rounds\x18\x1e \x01(\bH\x00R\x10allowNoisyRounds\x88\x01\x01\x12,\n" +
+	"\x12max_denied_percent\x18Z \x01(\rR\x10maxDeniedPercentB\x15\n" +
 	"\x13_allow_noisy_rounds\"k\n" +
 	"\tFailRound\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
@@ -5630,7 +5825,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xd9\x03\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xba\x04\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -5644,7 +5839,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x13evaluation_interval\x18- \x01(\x04R\x12evaluationInterval\x12,\n" +
 	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x12%\n" +
 	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\x12%\n" +
-	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\"\xfd\x04\n" +
+	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\x121\n" +
+	"\x05grant\x18Z \x01(\v2\x1b.pomona.state.v1.StudyGrantR\x05grant\x12,\n" +
+	"\x12max_denied_percent\x18[ \x01(\rR\x10maxDeniedPercent\"\xfd\x04\n" +
 	"\fReleaseModel\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12%\n" +
@@ -5737,7 +5934,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"deadlineMs\x12\x1a\n" +
 	"\breceived\x18\x03 \x03(\bR\breceived\x12!\n" +
 	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\x12\x16\n" +
-	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\xf4\b\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\xaa\n" +
+	"\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +
@@ -5767,7 +5965,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x18skipped_evaluation_count\x182 \x01(\x04R\x16skippedEvaluationCount\x127\n" +
 	"\x18peak_roster_client_count\x183 \x01(\rR\x15peakRosterClientCount\x126\n" +
 	"\x17earlier_survivor_hashes\x184 \x03(\x06R\x15earlierSurvivorHashes\x122\n" +
-	"\x15skipped_since_release\x185 \x01(\bR\x13skippedSinceRelease\"\x99\x02\n" +
+	"\x15skipped_since_release\x185 \x01(\bR\x13skippedSinceRelease\x12%\n" +
+	"\x0edenied_percent\x18Z \x01(\rR\rdeniedPercent\x12.\n" +
+	"\x13peak_denied_percent\x18[ \x01(\rR\x11peakDeniedPercent\x12%\n" +
+	"\x0efailure_reason\x18\\ \x01(\tR\rfailureReason\x126\n" +
+	"\x17accepted_denied_percent\x18] \x01(\rR\x15acceptedDeniedPercent\"\x99\x02\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +
@@ -5879,43 +6081,50 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*ReadChunk)(nil),                    // 57: pomona.state.v1.ReadChunk
 	(*SealHistory)(nil),                  // 58: pomona.state.v1.SealHistory
 	(*DropHistory)(nil),                  // 59: pomona.state.v1.DropHistory
-	(*v1.GetStudyRequest)(nil),           // 60: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 61: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 62: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 63: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 64: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 65: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 66: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 67: pomona.state.v1.ListAccessRecords
-	(*v1.ListPoliciesRequest)(nil),       // 68: pomona.v1.ListPoliciesRequest
-	(*ReadHistory)(nil),                  // 69: pomona.state.v1.ReadHistory
-	(*DeriveSalts)(nil),                  // 70: pomona.state.v1.DeriveSalts
-	(*v1.Error)(nil),                     // 71: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 72: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 73: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 74: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 75: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 76: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 77: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 78: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 79: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 80: pomona.v1.ListAccessRecordsResponse
-	(*HistoryPage)(nil),                  // 81: pomona.state.v1.HistoryPage
-	(*SealedLookup)(nil),                 // 82: pomona.state.v1.SealedLookup
-	(*DroppedStudy)(nil),                 // 83: pomona.state.v1.DroppedStudy
-	(*v1.AttemptID)(nil),                 // 84: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 85: pomona.v1.TransactionID
-	(*v1.SurvivorCertificate)(nil),       // 86: pomona.v1.SurvivorCertificate
-	(*v1.Policy)(nil),                    // 87: pomona.v1.Policy
-	(v1.LeaseMode)(0),                    // 88: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 89: pomona.v1.StudyState
-	(*v1.Evaluation)(nil),                // 90: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 91: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 92: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 93: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 94: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 95: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 96: pomona.v1.ModelVersion
+	(*UpdateGrant)(nil),                  // 60: pomona.state.v1.UpdateGrant
+	(*CloseGrant)(nil),                   // 61: pomona.state.v1.CloseGrant
+	(*RecordProjectChanges)(nil),         // 62: pomona.state.v1.RecordProjectChanges
+	(*v1.GetStudyRequest)(nil),           // 63: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 64: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 65: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 66: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 67: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 68: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 69: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 70: pomona.state.v1.ListAccessRecords
+	(*v1.ListPoliciesRequest)(nil),       // 71: pomona.v1.ListPoliciesRequest
+	(*ReadHistory)(nil),                  // 72: pomona.state.v1.ReadHistory
+	(*DeriveSalts)(nil),                  // 73: pomona.state.v1.DeriveSalts
+	(*ListOpenStudies)(nil),              // 74: pomona.state.v1.ListOpenStudies
+	(*v1.Error)(nil),                     // 75: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 76: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 77: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 78: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 79: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 80: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 81: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 82: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 83: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 84: pomona.v1.ListAccessRecordsResponse
+	(*HistoryPage)(nil),                  // 85: pomona.state.v1.HistoryPage
+	(*SealedLookup)(nil),                 // 86: pomona.state.v1.SealedLookup
+	(*DroppedStudy)(nil),                 // 87: pomona.state.v1.DroppedStudy
+	(*GrantResult)(nil),                  // 88: pomona.state.v1.GrantResult
+	(*v1.AttemptID)(nil),                 // 89: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 90: pomona.v1.TransactionID
+	(*Exhaustion)(nil),                   // 91: pomona.state.v1.Exhaustion
+	(*v1.SurvivorCertificate)(nil),       // 92: pomona.v1.SurvivorCertificate
+	(*v1.Policy)(nil),                    // 93: pomona.v1.Policy
+	(v1.LeaseMode)(0),                    // 94: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 95: pomona.v1.StudyState
+	(*StudyGrant)(nil),                   // 96: pomona.state.v1.StudyGrant
+	(*v1.Evaluation)(nil),                // 97: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 98: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 99: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 100: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 101: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 102: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 103: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	9,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -5941,124 +6150,131 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	13,  // 20: pomona.state.v1.DecisionCommand.restore_group:type_name -> pomona.state.v1.RestoreGroup
 	58,  // 21: pomona.state.v1.DecisionCommand.seal_history:type_name -> pomona.state.v1.SealHistory
 	59,  // 22: pomona.state.v1.DecisionCommand.drop_history:type_name -> pomona.state.v1.DropHistory
-	11,  // 23: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
-	6,   // 24: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	39,  // 25: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	41,  // 26: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	60,  // 27: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	61,  // 28: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	62,  // 29: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	63,  // 30: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	64,  // 31: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	43,  // 32: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	46,  // 33: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	65,  // 34: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	66,  // 35: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	67,  // 36: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	45,  // 37: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	68,  // 38: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
-	57,  // 39: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	69,  // 40: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
-	70,  // 41: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
-	4,   // 42: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
-	71,  // 43: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	72,  // 44: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	7,   // 45: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	73,  // 46: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	74,  // 47: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	40,  // 48: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	42,  // 49: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	75,  // 50: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	76,  // 51: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	77,  // 52: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	78,  // 53: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	47,  // 54: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	79,  // 55: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	80,  // 56: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	27,  // 57: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
-	17,  // 58: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	10,  // 59: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	10,  // 60: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	10,  // 61: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
-	10,  // 62: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	81,  // 63: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
-	82,  // 64: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
-	83,  // 65: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
-	84,  // 66: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	85,  // 67: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	8,   // 68: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	8,   // 69: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	10,  // 70: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	0,   // 71: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
-	11,  // 72: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
-	14,  // 73: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
-	54,  // 74: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 75: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
-	85,  // 76: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	18,  // 77: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	19,  // 78: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	8,   // 79: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	85,  // 80: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	19,  // 81: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	21,  // 82: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	6,   // 83: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 84: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	19,  // 85: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	6,   // 86: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	10,  // 87: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	25,  // 88: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	8,   // 89: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	19,  // 90: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	86,  // 91: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	10,  // 92: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	10,  // 93: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	28,  // 94: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	10,  // 95: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	87,  // 96: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
-	10,  // 97: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	6,   // 98: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	31,  // 99: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	33,  // 100: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	88,  // 101: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	89,  // 102: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	84,  // 103: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 104: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	84,  // 105: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 106: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	10,  // 107: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	90,  // 108: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	91,  // 109: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	10,  // 110: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
-	92,  // 111: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	10,  // 112: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
-	1,   // 113: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	31,  // 114: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	93,  // 115: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	94,  // 116: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	65,  // 117: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	31,  // 118: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	55,  // 119: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	72,  // 120: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	7,   // 121: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	95,  // 122: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	10,  // 123: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	37,  // 124: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	89,  // 125: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	25,  // 126: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	54,  // 127: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 128: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	92,  // 129: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	96,  // 130: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	10,  // 131: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	10,  // 132: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	10,  // 133: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
-	10,  // 134: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
-	10,  // 135: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	136, // [136:136] is the sub-list for method output_type
-	136, // [136:136] is the sub-list for method input_type
-	136, // [136:136] is the sub-list for extension type_name
-	136, // [136:136] is the sub-list for extension extendee
-	0,   // [0:136] is the sub-list for field type_name
+	60,  // 23: pomona.state.v1.DecisionCommand.update_grant:type_name -> pomona.state.v1.UpdateGrant
+	61,  // 24: pomona.state.v1.DecisionCommand.close_grant:type_name -> pomona.state.v1.CloseGrant
+	62,  // 25: pomona.state.v1.DecisionCommand.record_project_changes:type_name -> pomona.state.v1.RecordProjectChanges
+	11,  // 26: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	6,   // 27: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	39,  // 28: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	41,  // 29: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	63,  // 30: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	64,  // 31: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	65,  // 32: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	66,  // 33: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	67,  // 34: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	43,  // 35: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	46,  // 36: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	68,  // 37: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	69,  // 38: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	70,  // 39: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	45,  // 40: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	71,  // 41: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
+	57,  // 42: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	72,  // 43: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
+	73,  // 44: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
+	74,  // 45: pomona.state.v1.DecisionQuery.list_open_studies:type_name -> pomona.state.v1.ListOpenStudies
+	4,   // 46: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
+	75,  // 47: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	76,  // 48: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	7,   // 49: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	77,  // 50: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	78,  // 51: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	40,  // 52: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	42,  // 53: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	79,  // 54: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	80,  // 55: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	81,  // 56: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	82,  // 57: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	47,  // 58: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	83,  // 59: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	84,  // 60: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	27,  // 61: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
+	17,  // 62: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	10,  // 63: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	10,  // 64: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	10,  // 65: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
+	10,  // 66: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	85,  // 67: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
+	86,  // 68: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
+	87,  // 69: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
+	88,  // 70: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
+	89,  // 71: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	90,  // 72: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	8,   // 73: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	8,   // 74: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	10,  // 75: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	0,   // 76: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
+	11,  // 77: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
+	14,  // 78: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
+	54,  // 79: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 80: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
+	90,  // 81: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	18,  // 82: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	19,  // 83: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	8,   // 84: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	90,  // 85: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	19,  // 86: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	21,  // 87: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	6,   // 88: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 89: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	19,  // 90: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	91,  // 91: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
+	6,   // 92: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	10,  // 93: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	25,  // 94: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	8,   // 95: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	19,  // 96: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	92,  // 97: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10,  // 98: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	10,  // 99: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	28,  // 100: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	10,  // 101: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	93,  // 102: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	10,  // 103: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	6,   // 104: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	31,  // 105: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	33,  // 106: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	94,  // 107: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	95,  // 108: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	89,  // 109: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 110: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	96,  // 111: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
+	89,  // 112: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 113: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	10,  // 114: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	97,  // 115: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	98,  // 116: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	10,  // 117: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
+	99,  // 118: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	10,  // 119: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
+	1,   // 120: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	31,  // 121: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	100, // 122: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	101, // 123: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	68,  // 124: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	31,  // 125: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	55,  // 126: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	76,  // 127: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 128: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	102, // 129: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 130: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	37,  // 131: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	95,  // 132: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	25,  // 133: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	54,  // 134: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 135: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	99,  // 136: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	103, // 137: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 138: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 139: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 140: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
+	10,  // 141: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
+	10,  // 142: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	143, // [143:143] is the sub-list for method output_type
+	143, // [143:143] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -6066,6 +6282,7 @@ func file_pomona_state_v1_decision_proto_init() {
 	if File_pomona_state_v1_decision_proto != nil {
 		return
 	}
+	file_pomona_state_v1_grant_proto_init()
 	file_pomona_state_v1_history_proto_init()
 	file_pomona_state_v1_shard_proto_init()
 	file_pomona_state_v1_decision_proto_msgTypes[0].OneofWrappers = []any{
@@ -6092,6 +6309,9 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_RestoreGroup)(nil),
 		(*DecisionCommand_SealHistory)(nil),
 		(*DecisionCommand_DropHistory)(nil),
+		(*DecisionCommand_UpdateGrant)(nil),
+		(*DecisionCommand_CloseGrant)(nil),
+		(*DecisionCommand_RecordProjectChanges)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[1].OneofWrappers = []any{
 		(*DecisionQuery_GetOutcome)(nil),
@@ -6112,6 +6332,7 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionQuery_ReadChunk)(nil),
 		(*DecisionQuery_ReadHistory)(nil),
 		(*DecisionQuery_DeriveSalts)(nil),
+		(*DecisionQuery_ListOpenStudies)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[4].OneofWrappers = []any{
 		(*Subject_Attempt)(nil),

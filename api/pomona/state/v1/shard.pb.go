@@ -628,8 +628,11 @@ type ShardResult struct {
 	PriorSpendReviews     *v1.ListPriorSpendReviewsResponse `protobuf:"bytes,56,opt,name=prior_spend_reviews,json=priorSpendReviews,proto3" json:"prior_spend_reviews,omitempty"`
 	// For MigratePriorSpend and GetMigrationProgress.
 	MigrationProgress *MigrationProgress `protobuf:"bytes,57,opt,name=migration_progress,json=migrationProgress,proto3" json:"migration_progress,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a Reserve with counts_exhausted: the patients whom it would also have denied
+	// without any other hold. Withdrawn patients do not count.
+	ExhaustedCount uint64 `protobuf:"varint,90,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardResult) Reset() {
@@ -821,6 +824,13 @@ func (x *ShardResult) GetMigrationProgress() *MigrationProgress {
 		return x.MigrationProgress
 	}
 	return nil
+}
+
+func (x *ShardResult) GetExhaustedCount() uint64 {
+	if x != nil {
+		return x.ExhaustedCount
+	}
+	return 0
 }
 
 type Enroll struct {
@@ -1263,9 +1273,16 @@ type Reserve struct {
 	// The opening may not have committed. If another sequence number has the hold
 	// of transaction_digest, the command fails with ERROR_REASON_CONFLICT. Without
 	// this flag it replaces that hold, which the opening has excluded from a commit.
-	Speculative   bool `protobuf:"varint,41,opt,name=speculative,proto3" json:"speculative,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Speculative bool `protobuf:"varint,41,opt,name=speculative,proto3" json:"speculative,omitempty"`
+	// For a direct transaction, by policy ID: a patient is denied unless this much
+	// remains after the cost.
+	FloorUnits []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
+	// The result has exhausted_count.
+	CountsExhausted bool `protobuf:"varint,91,opt,name=counts_exhausted,json=countsExhausted,proto3" json:"counts_exhausted,omitempty"`
+	// Only in a stored hold, so that a repeated command gets the same result.
+	ExhaustedCount uint64 `protobuf:"varint,92,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reserve) Reset() {
@@ -1359,6 +1376,27 @@ func (x *Reserve) GetSpeculative() bool {
 		return x.Speculative
 	}
 	return false
+}
+
+func (x *Reserve) GetFloorUnits() []uint64 {
+	if x != nil {
+		return x.FloorUnits
+	}
+	return nil
+}
+
+func (x *Reserve) GetCountsExhausted() bool {
+	if x != nil {
+		return x.CountsExhausted
+	}
+	return false
+}
+
+func (x *Reserve) GetExhaustedCount() uint64 {
+	if x != nil {
+		return x.ExhaustedCount
+	}
+	return 0
 }
 
 // Settle delivers part of a decision group's queue for this shard. Decisions
@@ -4036,8 +4074,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fget_prior_spend\x182 \x01(\v2\x1d.pomona.state.v1.ShardPatientH\x00R\rgetPriorSpend\x12b\n" +
 	"\x18list_prior_spend_reviews\x183 \x01(\v2'.pomona.v1.ListPriorSpendReviewsRequestH\x00R\x15listPriorSpendReviews\x12]\n" +
 	"\x16get_migration_progress\x184 \x01(\v2%.pomona.state.v1.GetMigrationProgressH\x00R\x14getMigrationProgressB\v\n" +
-	"\toperation\"\xf1\n" +
-	"\n" +
+	"\toperation\"\x9a\v\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -4069,7 +4106,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\vprior_spend\x187 \x01(\v2\x1b.pomona.v1.PersonPriorSpendR\n" +
 	"priorSpend\x12X\n" +
 	"\x13prior_spend_reviews\x188 \x01(\v2(.pomona.v1.ListPriorSpendReviewsResponseR\x11priorSpendReviews\x12Q\n" +
-	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\"\xe7\x02\n" +
+	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\x12'\n" +
+	"\x0fexhausted_count\x18Z \x01(\x04R\x0eexhaustedCount\"\xe7\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -4102,7 +4140,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0e_patient_index\"K\n" +
 	"\x06HoldID\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc9\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbe\x03\n" +
 	"\aReserve\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.pomona.state.v1.HoldIDR\x02id\x12\x1d\n" +
 	"\n" +
@@ -4115,7 +4153,11 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\vbase_sha256\x18\x16 \x01(\fR\n" +
 	"baseSha256\x12-\n" +
 	"\x12transaction_digest\x18( \x01(\fR\x11transactionDigest\x12 \n" +
-	"\vspeculative\x18) \x01(\bR\vspeculative\"\xbb\x01\n" +
+	"\vspeculative\x18) \x01(\bR\vspeculative\x12\x1f\n" +
+	"\vfloor_units\x18Z \x03(\x04R\n" +
+	"floorUnits\x12)\n" +
+	"\x10counts_exhausted\x18[ \x01(\bR\x0fcountsExhausted\x12'\n" +
+	"\x0fexhausted_count\x18\\ \x01(\x04R\x0eexhaustedCount\"\xbb\x01\n" +
 	"\x06Settle\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12<\n" +

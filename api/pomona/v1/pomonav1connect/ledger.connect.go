@@ -123,6 +123,18 @@ const (
 	// LedgerServiceGetTransactionProcedure is the fully-qualified name of the LedgerService's
 	// GetTransaction RPC.
 	LedgerServiceGetTransactionProcedure = "/pomona.v1.LedgerService/GetTransaction"
+	// LedgerServiceCreateProjectProcedure is the fully-qualified name of the LedgerService's
+	// CreateProject RPC.
+	LedgerServiceCreateProjectProcedure = "/pomona.v1.LedgerService/CreateProject"
+	// LedgerServiceUpdateProjectProcedure is the fully-qualified name of the LedgerService's
+	// UpdateProject RPC.
+	LedgerServiceUpdateProjectProcedure = "/pomona.v1.LedgerService/UpdateProject"
+	// LedgerServiceListProjectsProcedure is the fully-qualified name of the LedgerService's
+	// ListProjects RPC.
+	LedgerServiceListProjectsProcedure = "/pomona.v1.LedgerService/ListProjects"
+	// LedgerServiceGetProjectProcedure is the fully-qualified name of the LedgerService's GetProject
+	// RPC.
+	LedgerServiceGetProjectProcedure = "/pomona.v1.LedgerService/GetProject"
 	// LedgerServiceCreateStudyProcedure is the fully-qualified name of the LedgerService's CreateStudy
 	// RPC.
 	LedgerServiceCreateStudyProcedure = "/pomona.v1.LedgerService/CreateStudy"
@@ -208,8 +220,9 @@ type LedgerServiceClient interface {
 	PublishManifest(context.Context, *v1.PublishManifestRequest) (*v1.PublishManifestResponse, error)
 	// Creates a policy, whose allowance is immutable. Operator.
 	CreatePolicy(context.Context, *v1.CreatePolicyRequest) (*v1.CreatePolicyResponse, error)
-	// Changes a policy's ceiling. Existing studies and reservations keep their
-	// share if it falls, and existing studies gain if it rises. Operator.
+	// Changes a policy's ceiling, pool or floor. Existing studies and reservations
+	// keep their share if the ceiling falls. If it rises, existing studies gain
+	// when their project has room. Operator.
 	UpdatePolicy(context.Context, *v1.UpdatePolicyRequest) (*v1.UpdatePolicyResponse, error)
 	// Operator, auditor, hospital, researcher, client.
 	ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error)
@@ -262,7 +275,18 @@ type LedgerServiceClient interface {
 	ReleaseBudget(context.Context, *v1.ReleaseBudgetRequest) (*v1.ReleaseBudgetResponse, error)
 	// Operator, hospital.
 	GetTransaction(context.Context, *v1.GetTransactionRequest) (*v1.GetTransactionResponse, error)
-	// Operator, researcher.
+	// Operator.
+	CreateProject(context.Context, *v1.CreateProjectRequest) (*v1.CreateProjectResponse, error)
+	// Changes a project's owners or share. Operator.
+	UpdateProject(context.Context, *v1.UpdateProjectRequest) (*v1.UpdateProjectResponse, error)
+	// Returns the projects, their open grants and the pools. Operator, auditor,
+	// hospital, researcher.
+	ListProjects(context.Context, *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error)
+	// Returns a project with all of its grants. Operator, auditor, hospital, a
+	// researcher who owns it.
+	GetProject(context.Context, *v1.GetProjectRequest) (*v1.GetProjectResponse, error)
+	// Grants a study its planned cost from its project, and creates it. Operator,
+	// researcher.
 	CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error)
 	// Every role but ledger node.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
@@ -507,6 +531,30 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetTransaction")),
 			connect.WithClientOptions(opts...),
 		),
+		createProject: connect.NewClient[v1.CreateProjectRequest, v1.CreateProjectResponse](
+			httpClient,
+			baseURL+LedgerServiceCreateProjectProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("CreateProject")),
+			connect.WithClientOptions(opts...),
+		),
+		updateProject: connect.NewClient[v1.UpdateProjectRequest, v1.UpdateProjectResponse](
+			httpClient,
+			baseURL+LedgerServiceUpdateProjectProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("UpdateProject")),
+			connect.WithClientOptions(opts...),
+		),
+		listProjects: connect.NewClient[v1.ListProjectsRequest, v1.ListProjectsResponse](
+			httpClient,
+			baseURL+LedgerServiceListProjectsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListProjects")),
+			connect.WithClientOptions(opts...),
+		),
+		getProject: connect.NewClient[v1.GetProjectRequest, v1.GetProjectResponse](
+			httpClient,
+			baseURL+LedgerServiceGetProjectProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetProject")),
+			connect.WithClientOptions(opts...),
+		),
 		createStudy: connect.NewClient[v1.CreateStudyRequest, v1.CreateStudyResponse](
 			httpClient,
 			baseURL+LedgerServiceCreateStudyProcedure,
@@ -669,6 +717,10 @@ type ledgerServiceClient struct {
 	batchTransactions     *connect.Client[v1.BatchTransactionsRequest, v1.BatchTransactionsResponse]
 	releaseBudget         *connect.Client[v1.ReleaseBudgetRequest, v1.ReleaseBudgetResponse]
 	getTransaction        *connect.Client[v1.GetTransactionRequest, v1.GetTransactionResponse]
+	createProject         *connect.Client[v1.CreateProjectRequest, v1.CreateProjectResponse]
+	updateProject         *connect.Client[v1.UpdateProjectRequest, v1.UpdateProjectResponse]
+	listProjects          *connect.Client[v1.ListProjectsRequest, v1.ListProjectsResponse]
+	getProject            *connect.Client[v1.GetProjectRequest, v1.GetProjectResponse]
 	createStudy           *connect.Client[v1.CreateStudyRequest, v1.CreateStudyResponse]
 	getStudy              *connect.Client[v1.GetStudyRequest, v1.GetStudyResponse]
 	locateStudies         *connect.Client[v1.LocateStudiesRequest, v1.LocateStudiesResponse]
@@ -971,6 +1023,42 @@ func (c *ledgerServiceClient) GetTransaction(ctx context.Context, req *v1.GetTra
 	return nil, err
 }
 
+// CreateProject calls pomona.v1.LedgerService.CreateProject.
+func (c *ledgerServiceClient) CreateProject(ctx context.Context, req *v1.CreateProjectRequest) (*v1.CreateProjectResponse, error) {
+	response, err := c.createProject.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateProject calls pomona.v1.LedgerService.UpdateProject.
+func (c *ledgerServiceClient) UpdateProject(ctx context.Context, req *v1.UpdateProjectRequest) (*v1.UpdateProjectResponse, error) {
+	response, err := c.updateProject.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListProjects calls pomona.v1.LedgerService.ListProjects.
+func (c *ledgerServiceClient) ListProjects(ctx context.Context, req *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error) {
+	response, err := c.listProjects.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetProject calls pomona.v1.LedgerService.GetProject.
+func (c *ledgerServiceClient) GetProject(ctx context.Context, req *v1.GetProjectRequest) (*v1.GetProjectResponse, error) {
+	response, err := c.getProject.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CreateStudy calls pomona.v1.LedgerService.CreateStudy.
 func (c *ledgerServiceClient) CreateStudy(ctx context.Context, req *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error) {
 	response, err := c.createStudy.CallUnary(ctx, connect.NewRequest(req))
@@ -1184,8 +1272,9 @@ type LedgerServiceHandler interface {
 	PublishManifest(context.Context, *v1.PublishManifestRequest) (*v1.PublishManifestResponse, error)
 	// Creates a policy, whose allowance is immutable. Operator.
 	CreatePolicy(context.Context, *v1.CreatePolicyRequest) (*v1.CreatePolicyResponse, error)
-	// Changes a policy's ceiling. Existing studies and reservations keep their
-	// share if it falls, and existing studies gain if it rises. Operator.
+	// Changes a policy's ceiling, pool or floor. Existing studies and reservations
+	// keep their share if the ceiling falls. If it rises, existing studies gain
+	// when their project has room. Operator.
 	UpdatePolicy(context.Context, *v1.UpdatePolicyRequest) (*v1.UpdatePolicyResponse, error)
 	// Operator, auditor, hospital, researcher, client.
 	ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error)
@@ -1238,7 +1327,18 @@ type LedgerServiceHandler interface {
 	ReleaseBudget(context.Context, *v1.ReleaseBudgetRequest) (*v1.ReleaseBudgetResponse, error)
 	// Operator, hospital.
 	GetTransaction(context.Context, *v1.GetTransactionRequest) (*v1.GetTransactionResponse, error)
-	// Operator, researcher.
+	// Operator.
+	CreateProject(context.Context, *v1.CreateProjectRequest) (*v1.CreateProjectResponse, error)
+	// Changes a project's owners or share. Operator.
+	UpdateProject(context.Context, *v1.UpdateProjectRequest) (*v1.UpdateProjectResponse, error)
+	// Returns the projects, their open grants and the pools. Operator, auditor,
+	// hospital, researcher.
+	ListProjects(context.Context, *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error)
+	// Returns a project with all of its grants. Operator, auditor, hospital, a
+	// researcher who owns it.
+	GetProject(context.Context, *v1.GetProjectRequest) (*v1.GetProjectResponse, error)
+	// Grants a study its planned cost from its project, and creates it. Operator,
+	// researcher.
 	CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error)
 	// Every role but ledger node.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
@@ -1479,6 +1579,30 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetTransaction")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceCreateProjectHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceCreateProjectProcedure,
+		svc.CreateProject,
+		connect.WithSchema(ledgerServiceMethods.ByName("CreateProject")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceUpdateProjectHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceUpdateProjectProcedure,
+		svc.UpdateProject,
+		connect.WithSchema(ledgerServiceMethods.ByName("UpdateProject")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListProjectsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListProjectsProcedure,
+		svc.ListProjects,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListProjects")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetProjectHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetProjectProcedure,
+		svc.GetProject,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetProject")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceCreateStudyHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceCreateStudyProcedure,
 		svc.CreateStudy,
@@ -1669,6 +1793,14 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReleaseBudgetHandler.ServeHTTP(w, r)
 		case LedgerServiceGetTransactionProcedure:
 			ledgerServiceGetTransactionHandler.ServeHTTP(w, r)
+		case LedgerServiceCreateProjectProcedure:
+			ledgerServiceCreateProjectHandler.ServeHTTP(w, r)
+		case LedgerServiceUpdateProjectProcedure:
+			ledgerServiceUpdateProjectHandler.ServeHTTP(w, r)
+		case LedgerServiceListProjectsProcedure:
+			ledgerServiceListProjectsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetProjectProcedure:
+			ledgerServiceGetProjectHandler.ServeHTTP(w, r)
 		case LedgerServiceCreateStudyProcedure:
 			ledgerServiceCreateStudyHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStudyProcedure:
@@ -1842,6 +1974,22 @@ func (UnimplementedLedgerServiceHandler) ReleaseBudget(context.Context, *v1.Rele
 
 func (UnimplementedLedgerServiceHandler) GetTransaction(context.Context, *v1.GetTransactionRequest) (*v1.GetTransactionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetTransaction is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) CreateProject(context.Context, *v1.CreateProjectRequest) (*v1.CreateProjectResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.CreateProject is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) UpdateProject(context.Context, *v1.UpdateProjectRequest) (*v1.UpdateProjectResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.UpdateProject is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListProjects(context.Context, *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.ListProjects is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetProject(context.Context, *v1.GetProjectRequest) (*v1.GetProjectResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetProject is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error) {

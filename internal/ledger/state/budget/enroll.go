@@ -116,6 +116,7 @@ func (shard *Shard) applyEarlierCalls(slot uint32, digest patient.Digest) {
 func OmitCeiling(policy *pomonav1.Policy) *pomonav1.Policy {
 	policy = proto.CloneOf(policy)
 	policy.MaxAllowanceShare, policy.InitialMaxAllowanceShare, policy.UpdateCount = 0, 0, 0
+	policy.UnlockPerYear, policy.TransactionFloor = 0, 0
 	return policy
 }
 

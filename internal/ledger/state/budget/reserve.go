@@ -81,7 +81,13 @@ func (shard *Shard) reserveBudget(command *statev1.Reserve) *statev1.ShardResult
 	} else if len(excluded) > 0 {
 		added.admitted = patient.OpenPackedSet(named.EncodeWithout(excluded))
 	}
+	if belowFloor := shard.listBelowFloor(added); len(belowFloor) > 0 {
+		added.admitted, excluded = patient.OpenPackedSet(added.admitted.EncodeWithout(belowFloor)), append(excluded, belowFloor...)
+	}
 	denied := shard.debitHold(added)
+	if command.FloorUnits = nil; command.CountsExhausted {
+		command.ExhaustedCount = shard.countExhausted(denied, command.CostUnits)
+	}
 	// The hold's set shares memory with its record, and never with buffer.
 	if command.StoresDelta || len(excluded)+len(denied) > 0 {
 		command.PatientSet = added.admitted.EncodeWithout(denied)

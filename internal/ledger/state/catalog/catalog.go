@@ -1,9 +1,9 @@
 // Package catalog is the state machine of the catalog group, which holds what
 // all ledger nodes share: the policies, the placement of replicas on
-// nodes, and the manifest. Every node caches it, so no round waits for this group.
+// nodes, the manifest and the projects. Every node caches what a round needs, so no round waits for this group.
 //
 // api/pomona/state/v1/catalog.proto defines the commands and queries. The stored
-// format is one CatalogRecord under the key "catalog", and the records of merge.go and manifest.go.
+// format is one CatalogRecord under the key "catalog", and the records of merge.go, manifest.go and project.go.
 package catalog
 
 import (
@@ -33,6 +33,11 @@ const (
 type Catalog struct {
 	store  statestore.Store
 	record *statev1.CatalogRecord
+
+	projects *statestore.Table[string, *statev1.ProjectRecord]
+	// grants has those that are not returned.
+	grants *statestore.Table[uint64, *statev1.GrantRecord]
+	pools  *statev1.PoolRecord
 }
 
 // Open reads the catalog from store, which is empty for a new group.
@@ -46,7 +51,11 @@ func Open(store statestore.Store) (*Catalog, error) {
 			return nil, fmt.Errorf("catalog format_version is %d, expected %d", record.FormatVersion, formatVersion)
 		}
 	}
-	return &Catalog{store, record}, nil
+	catalog := &Catalog{store: store, record: record}
+	if err := catalog.loadProjects(); err != nil {
+		return nil, fmt.Errorf("the catalog's projects are corrupt: %w", err)
+	}
+	return catalog, nil
 }
 
 // Apply executes a marshalled CatalogCommand and returns a marshalled CatalogResult.
@@ -75,6 +84,9 @@ func (catalog *Catalog) Apply(encodedCommand []byte) []byte {
 	}
 	if command.GetRestoreCatalog() != nil {
 		return catalog.restoreCatalog(command.GetRestoreCatalog())
+	}
+	if command.GetProject() != nil {
+		return catalog.applyProjectCommand(command.GetProject())
 	}
 	next, err := placement.ApplyCommand(catalog.record.Placement, &command)
 	if err != nil {
@@ -108,14 +120,26 @@ func (catalog *Catalog) Query(encodedQuery []byte) []byte {
 			ManifestDigests: catalog.ListManifestDigests(),
 		})
 	}
+	if query.GetListProjects() != nil {
+		return statestore.Marshal(&statev1.CatalogResult{Project: catalog.listProjects(query.GetListProjects().TimeUnixMs)})
+	}
+	if query.GetGetProject() != nil {
+		return statestore.Marshal(catalog.getProject(query.GetGetProject()))
+	}
+	if query.GetGetGrantWork() != nil {
+		return statestore.Marshal(&statev1.CatalogResult{Project: catalog.getGrantWork(query.GetGetGrantWork()), Policies: catalog.getPolicies()})
+	}
 	if query.GetGetPlacement() != nil {
 		return statestore.Marshal(&statev1.CatalogResult{Placement: catalog.record.Placement})
 	}
 	return catalog.listPolicies()
 }
 
-// Flush does nothing, because Apply writes to the store.
-func (catalog *Catalog) Flush() {}
+// Flush writes the projects and grants that have changed. Apply writes everything else to the store.
+func (catalog *Catalog) Flush() {
+	catalog.projects.Flush()
+	catalog.grants.Flush()
+}
 
 func (catalog *Catalog) saveRecord() {
 	catalog.store.Set([]byte(recordKey), statestore.Marshal(catalog.record))
@@ -162,19 +186,38 @@ func (catalog *Catalog) updatePolicy(command *statev1.UpdatePolicy) []byte {
 			recentIDs = recentIDs[max(0, len(recentIDs)+1-maxRecentCount):]
 		}
 		record.RecentPolicyRequestIds = append(slices.Clip(recentIDs), command.RequestId)
-		record.Policies[id].Policy.MaxAllowanceShare = command.MaxAllowanceShare
-		record.Policies[id].Policy.UpdateCount++
+		policy := record.Policies[id].Policy
+		if policy.UpdateCount++; command.Caller == nil {
+			policy.MaxAllowanceShare = command.MaxAllowanceShare
+		} else {
+			catalog.changePolicySettings(policy, command)
+		}
 		catalog.saveRecord()
 	}
 	return catalog.listPolicies()
 }
 
+// changePolicySettings applies an UpdatePolicy of version 4. The time before it counts at the earlier unlock_per_year.
+func (catalog *Catalog) changePolicySettings(policy *pomonav1.Policy, command *statev1.UpdatePolicy) {
+	catalog.advancePools(command.Caller)
+	policy.MaxAllowanceShare = cmp.Or(command.MaxAllowanceShare, policy.MaxAllowanceShare)
+	policy.UnlockPerYear = *cmp.Or(command.UnlockPerYear, &policy.UnlockPerYear)
+	policy.TransactionFloor = *cmp.Or(command.TransactionFloor, &policy.TransactionFloor)
+	catalog.recordChange(&pomonav1.ProjectChange{Actor: command.Caller.Actor, Value: &pomonav1.ProjectChange_Policy{Policy: policy}})
+	// This empties a pool that the command has removed.
+	catalog.advancePools(nil)
+	catalog.startQueuedGrants()
+}
+
 func (catalog *Catalog) listPolicies() []byte {
-	result := &statev1.CatalogResult{}
+	return statestore.Marshal(&statev1.CatalogResult{Policies: catalog.getPolicies()})
+}
+
+func (catalog *Catalog) getPolicies() (policies []*pomonav1.Policy) {
 	for _, created := range catalog.record.Policies {
-		result.Policies = append(result.Policies, created.Policy)
+		policies = append(policies, created.Policy)
 	}
-	return statestore.Marshal(result)
+	return policies
 }
 
 func reject(reason pomonav1.ErrorReason, format string, arguments ...any) []byte {

@@ -41,7 +41,12 @@ func (catalog *Catalog) restoreCatalog(command *statev1.RestoreCatalog) []byte {
 		}
 		if stored := record.Policies[policy.Id].Policy; policy.UpdateCount > stored.UpdateCount && policy.MaxAllowanceShare > 0 {
 			stored.MaxAllowanceShare, stored.UpdateCount = policy.MaxAllowanceShare, policy.UpdateCount
+			stored.UnlockPerYear, stored.TransactionFloor = policy.UnlockPerYear, policy.TransactionFloor
 		}
+	}
+	if command.ProjectChangeNumber > catalog.pools.ChangeNumber {
+		catalog.pools.ChangeNumber = command.ProjectChangeNumber
+		catalog.savePools()
 	}
 	result := &statev1.CatalogResult{Placement: record.Placement}
 	if result.Placement != nil {

@@ -10,6 +10,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 // admitPatients records shards' answers to Reserve. A shard always repeats its first
@@ -41,6 +42,9 @@ func (group *Group) admitPatients(command *statev1.Admit) *statev1.DecisionResul
 			outcome.State, outcome.NamedCount, reservation.Presumed = stateReserved, command.NamedCount, nil
 		}
 		group.transactions.Set(key, transaction)
+		if command.Final && group.pauseIfDepleted(transaction, command.Exhaustion) {
+			return group.rejectEnded(command.Subject)
+		}
 	}
 	if !command.Final {
 		return &statev1.DecisionResult{}
@@ -162,7 +166,7 @@ func (group *Group) repeatCommit(command *statev1.Commit) *statev1.DecisionResul
 func getActualCosts(requestedUnits, reservedUnits []uint64) ([]uint64, *statev1.DecisionResult) {
 	actualUnits := slices.Clone(reservedUnits)
 	for policyID, reserved := range reservedUnits {
-		requested := getUnits(requestedUnits, policyID)
+		requested := accounting.GetUnits(requestedUnits, policyID)
 		if reserved == 0 || requested == 0 {
 			continue
 		}
@@ -240,6 +244,7 @@ func (group *Group) endWithoutCharge(transaction *statev1.TransactionRecord, sta
 		admitPresumed(transaction)
 	}
 	transaction.Outcome.State, transaction.Outcome.Reason = state, reason
+	group.recordFailure(transaction.Outcome)
 	group.recordDecision(transaction, nil, nil)
 }
 

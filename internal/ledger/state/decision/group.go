@@ -167,6 +167,12 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 		return group.failRound(operation.FailRound)
 	case *statev1.DecisionCommand_PinModel:
 		return group.pinModel(operation.PinModel)
+	case *statev1.DecisionCommand_UpdateGrant:
+		return group.updateGrant(operation.UpdateGrant)
+	case *statev1.DecisionCommand_CloseGrant:
+		return group.closeGrant(operation.CloseGrant)
+	case *statev1.DecisionCommand_RecordProjectChanges:
+		return group.recordProjectChanges(operation.RecordProjectChanges)
 	case *statev1.DecisionCommand_RestoreChunk:
 		return group.restoreChunk(operation.RestoreChunk.GetChunk())
 	case *statev1.DecisionCommand_RestoreGroup:
@@ -225,6 +231,8 @@ func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionR
 		return group.getReleaseRecord(operation.GetReleaseRecord)
 	case *statev1.DecisionQuery_ListRequiredPolicies:
 		return &statev1.DecisionResult{RequiredPolicies: group.requiredPolicies}
+	case *statev1.DecisionQuery_ListOpenStudies:
+		return group.listOpenStudies()
 	case *statev1.DecisionQuery_GetStatistics:
 		return group.getStatistics()
 	default:

@@ -79,6 +79,7 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 	result.LeaseLoad = loads[incarnation]
 	for _, study := range result.Studies {
 		study.Spec, study.SpentUnits = nil, nil
+		study.Project, study.GrantUnits, study.FailureReason = "", nil, ""
 	}
 	return result
 }
@@ -154,7 +155,7 @@ func canRunStudy(lease *statev1.LeaseRecord, study *statev1.StudyRecord) bool {
 }
 
 func needsAggregator(study *statev1.StudyRecord) bool {
-	return study.State == studyRunning || study.CommittedRound != nil
+	return study.State == studyRunning && !isQueued(study) || study.CommittedRound != nil
 }
 
 // assignStudies gives each study that needs an aggregator to a lightly loaded one.

@@ -7,6 +7,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 const (
@@ -88,7 +89,7 @@ func (group *Group) addDirectTransaction(
 		OpenTimeUnixMs: command.WallTimeUnixMs,
 		CostUnits:      command.CostUnits,
 	}, command.RequestDigest, reservation, command.TimeoutMs)
-	transaction.Actor, transaction.Sampled = command.Actor, command.Sampled
+	transaction.Actor, transaction.Sampled, reservation.FloorUnits = command.Actor, command.Sampled, command.FloorUnits
 	return transaction
 }
 
@@ -121,7 +122,8 @@ func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionR
 			return reject(apierror.Stale, "the attempt that request_id %#x opened has ended", request.RequestId)
 		}
 		group.abortUndecidedAttempt(study, stateAborted, "a newer attempt was opened")
-		costUnits, isExhausted := applySpendLimits(selectRoundCost(study, command), study.SpentUnits, command.SpendLimitUnits)
+		costUnits, isExhausted := applySpendLimits(selectRoundCost(study, command), study.SpentUnits,
+			applyGrant(study, command.SpendLimitUnits, len(command.CostUnits)))
 		if isExhausted {
 			group.changeStudyState(study, studyPaused, "another round would exceed max_allowance_share under every policy")
 			return rejectNotRunning(study)
@@ -135,6 +137,7 @@ func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionR
 			OpenTimeUnixMs: command.WallTimeUnixMs,
 			CostUnits:      costUnits,
 		}, nil, group.newReservation(command.Shards), command.TimeoutMs)
+		transaction.Reservation.CountsExhausted = command.CountsExhausted
 	}
 	result := describeTransaction(transaction)
 	result.OpenedAttempt = &pomonav1.OpenAttemptResponse{
@@ -163,21 +166,13 @@ func applySpendLimits(costUnits, spentUnits, limitUnits []uint64) (limitedUnits 
 	limitedUnits = make([]uint64, len(costUnits))
 	isExhausted = true
 	for policyID, cost := range costUnits {
-		limit, spent := getUnits(limitUnits, policyID), getUnits(spentUnits, policyID)
+		limit, spent := accounting.GetUnits(limitUnits, policyID), accounting.GetUnits(spentUnits, policyID)
 		if spent <= limit && cost <= limit-spent {
 			limitedUnits[policyID] = cost
 			isExhausted = false
 		}
 	}
 	return limitedUnits, isExhausted
-}
-
-// getUnits reads a list by policy ID. Policies created after the list have zero.
-func getUnits(unitsByPolicy []uint64, policyID int) uint64 {
-	if policyID >= len(unitsByPolicy) {
-		return 0
-	}
-	return unitsByPolicy[policyID]
 }
 
 func validateShards(shards []uint32) *statev1.DecisionResult {

@@ -7,6 +7,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/sequenceset"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 const (
@@ -165,7 +166,7 @@ func (group *Group) resolveHolds(query *statev1.ResolveHolds) *statev1.DecisionR
 		} else if decision := queue.decisionsBySequence[sequence]; decision != nil {
 			resolution.State = statev1.HoldState_HOLD_STATE_DECIDED
 			if !patient.OpenPackedSet(decision.UnchargedPatientSet).Contains(query.PatientIndex) {
-				resolution.ChargedUnits = getUnits(decision.CostUnits, int(query.PolicyId))
+				resolution.ChargedUnits = accounting.GetUnits(decision.CostUnits, int(query.PolicyId))
 			}
 		} else if queue.hasExpiredGrant(sequence) {
 			resolution.State = statev1.HoldState_HOLD_STATE_DECIDED

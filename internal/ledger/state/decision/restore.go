@@ -59,6 +59,9 @@ func (group *Group) restoreGroup(command *statev1.RestoreGroup) *statev1.Decisio
 			group.changeStudyState(study, studyPaused, restorerecord.MarkerReason)
 		}
 	}
+	if command.PausesStudies {
+		group.reopenGrants()
+	}
 	for _, name := range command.ChargingStudies {
 		if group.studies.Get(name) == nil && !group.hasAttemptHistory(name) {
 			group.appendHistory(&pomonav1.AuditRecord{Outcome: restorerecord.NewLostStudy(name)})

@@ -9,6 +9,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 // This file takes a round from its commit to its release or failure. Nothing is
@@ -17,10 +18,11 @@ import (
 func (group *Group) recordRoundCommit(study *statev1.StudyRecord, round *statev1.RoundCommit, costUnits []uint64) {
 	spentUnits := make([]uint64, max(len(study.SpentUnits), len(costUnits)))
 	for policyID := range spentUnits {
-		spent := getUnits(study.SpentUnits, policyID)
-		spentUnits[policyID] = spent + min(getUnits(costUnits, policyID), math.MaxUint64-spent)
+		spent := accounting.GetUnits(study.SpentUnits, policyID)
+		spentUnits[policyID] = spent + min(accounting.GetUnits(costUnits, policyID), math.MaxUint64-spent)
 	}
 	study.CommittedRound, study.SpentUnits, study.ChargedSlot = round, spentUnits, study.Slot
+	study.PeakDeniedPercent, study.FailureReason = max(study.PeakDeniedPercent, study.DeniedPercent), ""
 	if group.hasThirdVersion() {
 		study.PeakRosterClientCount = max(study.PeakRosterClientCount, round.GetRosterClientCount())
 	}

@@ -31,6 +31,7 @@ import (
 //	"i" subject key         the key of the subject's latest AuditRecord
 //	"a" sequence:8          TransactionAccessRecord
 //	"r" request ID:8 study  see request.go (cluster version 3)
+//	"x" and "#changes"      see grant.go (cluster version 4)
 const (
 	formatVersion = 1
 

@@ -2,6 +2,7 @@ package decision
 
 import (
 	"bytes"
+	"cmp"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,6 +34,9 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 			return reject(apierror.Conflict, "study %q exists with allow_noisy_rounds %t: change it with study resume %[1]s --allow-noisy-rounds=%[3]t",
 				command.Name, existing.Definition.AllowNoisyRounds, command.AllowNoisyRounds)
 		}
+		if rejection := checkRepeatedSettings(existing, command); rejection != nil {
+			return rejection
+		}
 		return group.describeStudies(existing)
 	}
 	if command.Name == "" || command.RoundCount == 0 || command.RetainedVersionCount == 0 {
@@ -46,7 +50,7 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 		return reject(apierror.InvalidArgument, "name %q maps to decision group %d, which has its limit of %d studies",
 			command.Name, group.id, MaxStudyCount)
 	}
-	if rejection := group.checkStudyShare(command); rejection != nil {
+	if rejection := cmp.Or(group.checkNewGrant(command.Grant), group.checkStudyShare(command)); rejection != nil {
 		return rejection
 	}
 	if rejection := group.checkStaged(command.InitialWeights); rejection != nil {
@@ -67,6 +71,16 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 	return group.describeStudies(study)
 }
 
+// checkRepeatedSettings rejects a repeated creation that would otherwise seem to change max_denied_percent.
+func checkRepeatedSettings(existing *statev1.StudyRecord, command *statev1.CreateStudy) *statev1.DecisionResult {
+	created, requested := existing.Definition.MaxDeniedPercent, command.MaxDeniedPercent
+	if created == 0 || requested == 0 || requested == created || requested == existing.AcceptedDeniedPercent {
+		return nil
+	}
+	return reject(apierror.Conflict, "study %q exists with max_denied_fraction %v: change it with study resume %[1]s --max-denied-fraction %[3]v",
+		command.Name, float64(getMaxDeniedPercent(existing))/100, float64(requested)/100)
+}
+
 func (group *Group) setStudyState(command *statev1.SetStudyState) *statev1.DecisionResult {
 	study, rejection := group.findStudy(command.Study)
 	switch {
@@ -77,7 +91,7 @@ func (group *Group) setStudyState(command *statev1.SetStudyState) *statev1.Decis
 	case group.hasAppliedRequest(study, command.RequestId):
 		return group.describeStudies(study)
 	case command.State == study.State:
-	case study.State == studyStopped || study.State == studyComplete:
+	case hasEnded(study):
 		return rejectNotRunning(study)
 	default:
 		group.changeStudyState(study, command.State, "")
@@ -91,6 +105,10 @@ func (group *Group) setStudyState(command *statev1.SetStudyState) *statev1.Decis
 			study.NoiseSettingChanged = study.NoiseSettingChanged || study.Definition.AllowNoisyRounds != *command.AllowNoisyRounds
 		}
 		study.Definition.AllowNoisyRounds, study.NoiseCheck = *command.AllowNoisyRounds, nil
+	}
+	if percent := command.MaxDeniedPercent; percent != 0 && percent != getMaxDeniedPercent(study) {
+		study.AcceptedDeniedPercent = percent
+		group.appendHistory(&pomonav1.AuditRecord{Outcome: restorerecord.NewAcceptance(command.Study, percent)})
 	}
 	group.recordRequest(study, command.RequestId)
 	group.saveStudy(study)
@@ -203,7 +221,13 @@ func (group *Group) describeStudies(studies ...*statev1.StudyRecord) *statev1.De
 
 			SkippedEvaluationCount: study.SkippedEvaluationCount,
 			PeakRosterClientCount:  study.PeakRosterClientCount,
+
+			DeniedPercent:     study.DeniedPercent,
+			PeakDeniedPercent: study.PeakDeniedPercent,
+			MaxDeniedPercent:  getMaxDeniedPercent(study),
+			FailureReason:     study.FailureReason,
 		})
+		describeGrant(study, result.Studies[len(result.Studies)-1])
 	}
 	return result
 }

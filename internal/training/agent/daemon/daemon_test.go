@@ -181,6 +181,8 @@ func startTestCluster(t *testing.T) *testCluster {
 		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 1000}, Delta: 1e-5},
 	)
 	testutil.RequireNoError(t, err)
+	_, err = cluster.operator.UpdateProject(t.Context(), &pomonav1.UpdateProjectRequest{Name: "operator/admin", Share: 1000})
+	testutil.RequireNoError(t, err)
 	for index := range hospitalCount {
 		agent := &testAgent{config: clustertest.LoadConfig(t, cluster.Cluster, fmt.Sprintf("agent-%d", index))}
 		for number := range patientsPerHospital {

@@ -134,6 +134,8 @@ func startFixture(t *testing.T, faults []workload.Fault) *fixture {
 	_, err = fixture.operator.CreatePolicy(ctx,
 		&pomonav1.CreatePolicyRequest{Name: "standard", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-5})
 	testutil.RequireNoError(t, err)
+	_, err = fixture.operator.UpdateProject(ctx, &pomonav1.UpdateProjectRequest{Name: "operator/admin", Share: 1000})
+	testutil.RequireNoError(t, err)
 	return fixture
 }
 

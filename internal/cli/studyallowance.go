@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+)
+
+// studyAllowance is the part of a study's result that concerns its project and its cohort's allowance.
+type studyAllowance struct {
+	Project string `json:"project,omitempty"`
+	// queueEntry is set by addQueueEntry.
+	queueEntry
+	// DeniedFraction is of the latest attempt, rounded up to a step. It is absent until an attempt has reserved.
+	DeniedFraction    float64 `json:"denied_fraction,omitempty"`
+	MaxDeniedFraction float64 `json:"max_denied_fraction,omitempty"`
+	FailureReason     string  `json:"failure_reason,omitempty"`
+	study             *pomonav1.Study
+}
+
+func newStudyAllowance(study *pomonav1.Study) studyAllowance {
+	return studyAllowance{
+		Project: study.GetProject(), FailureReason: study.GetFailureReason(), study: study,
+		DeniedFraction: float64(study.GetDeniedPercent()) / 100, MaxDeniedFraction: float64(study.GetMaxDeniedPercent()) / 100,
+	}
+}
+
+// addQueueEntry leaves the entry empty if the catalog is down, or if the caller may not see the project.
+func (allowance *studyAllowance) addQueueEntry(ctx context.Context, session *session) {
+	if !allowance.study.GetIsQueued() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, manifestFetchTimeout)
+	defer cancel()
+	response, _ := session.GetProject(ctx, &pomonav1.GetProjectRequest{Name: allowance.Project})
+	for _, grant := range response.GetGrants() {
+		if grant.GetStudy() == allowance.study.GetName() && grant.GetQueuePosition() > 0 {
+			allowance.queueEntry = newQueueEntry(grant)
+		}
+	}
+}
+
+func formatDeniedPercent(percent uint32) string {
+	return fmt.Sprintf("%d%% to %d%% of the cohort", percent-studyspec.DeniedPercentStep, percent)
+}
+
+// formatAdvice returns the owner's next step if max_denied_fraction has paused the study, and otherwise "".
+func (allowance studyAllowance) formatAdvice() string {
+	if allowance.study.GetStateReason() != decision.DepletedReason || allowance.DeniedFraction == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The attempt was not charged. The denied patients are probably the most studied ones, so a result without them may be biased. "+
+		"To accept that, run: pomona study resume %s --max-denied-fraction %v", allowance.study.GetName(), allowance.DeniedFraction)
+}
+
+func (allowance studyAllowance) printText(writer io.Writer) {
+	if allowance.Project != "" {
+		fmt.Fprintf(writer, "Project:\t%s\n", allowance.Project)
+	}
+	if allowance.QueuePosition > 0 {
+		fmt.Fprintf(writer, "Expected start:\t%s\n", allowance.formatStart())
+	}
+	if percent := allowance.study.GetDeniedPercent(); percent > 0 {
+		fmt.Fprintf(writer, "Denied:\t%s, for lack of allowance\n", formatDeniedPercent(percent))
+	}
+	if allowance.MaxDeniedFraction > 0 {
+		fmt.Fprintf(writer, "Max denied fraction:\t%v\n", allowance.MaxDeniedFraction)
+	}
+	if allowance.FailureReason != "" {
+		fmt.Fprintf(writer, "Latest failure:\t%s\n", allowance.FailureReason)
+	}
+	if advice := allowance.formatAdvice(); advice != "" {
+		fmt.Fprintf(writer, "Next step:\t%s\n", advice)
+	}
+}
+
+// hasProjects reports whether the cluster has reached the version that has projects and max_denied_fraction.
+func (session *session) hasProjects(ctx context.Context) (bool, error) {
+	layout, err := session.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+	return layout.GetClusterVersion() >= clusterversion.Fourth, err
+}
+
+// projectPlan says whether a project can pay for a study that does not exist yet.
+type projectPlan struct {
+	Name     string              `json:"name"`
+	CanPay   bool                `json:"can_pay"`
+	Policies []projectPolicyPlan `json:"policies"`
+}
+
+type projectPolicyPlan struct {
+	projectBalance
+	NeededShare float64 `json:"needed_share"`
+	CanPay      bool    `json:"can_pay"`
+	// PoolShare is absent unless the policy has an unlock_per_year.
+	PoolShare *float64 `json:"pool_share,omitempty"`
+}
+
+func newProjectPlan(response *pomonav1.GetProjectResponse, grantUnits []uint64, policies []*pomonav1.Policy) *projectPlan {
+	project, poolShares := response.GetProject(), newAllowanceResult(nil, response.GetPools(), policies).PoolShares
+	plan := &projectPlan{Name: project.GetName(), CanPay: true, Policies: []projectPolicyPlan{}}
+	for id, policy := range policies[:min(len(policies), len(project.GetRemainingUnits()))] {
+		entry := projectPolicyPlan{
+			projectBalance: newProjectBalance(project, policy), NeededShare: computeShare(grantUnits, policy),
+			CanPay: grantUnits[id] <= project.GetRemainingUnits()[id],
+		}
+		if share, found := poolShares[policy.GetName()]; found {
+			entry.PoolShare = &share
+		}
+		plan.Policies, plan.CanPay = append(plan.Policies, entry), plan.CanPay && entry.CanPay
+	}
+	return plan
+}
+
+func (plan *projectPlan) printText(writer io.Writer) {
+	fmt.Fprintln(writer, "\nPROJECT\tPOLICY\tGRANT\tREMAINING\tCAN PAY")
+	for _, policy := range plan.Policies {
+		verdict := "yes"
+		if !policy.CanPay {
+			verdict = "no: the study would be refused"
+		} else if policy.PoolShare != nil && *policy.PoolShare < policy.NeededShare {
+			verdict = "yes, after a wait in the queue: the pool has " + accounting.FormatShare(*policy.PoolShare)
+		}
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\t%s\n", plan.Name, policy.Policy, accounting.FormatShare(policy.NeededShare), policy.formatRemainder(), verdict)
+	}
+}

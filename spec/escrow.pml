@@ -11,11 +11,14 @@
  * soon as its message could have been sent, and stays enabled. That covers loss,
  * duplication, reordering, and coordinators that crash or run concurrently.
  *
- * A transaction is opened before it reserves, or in parallel under a sequence
- * number that the group has GRANTED to one coordinator, its owner. The parallel
- * opening PRESUMES that every shard admits its patient. If all do, the owner
- * answers the caller at once, and tells the group later. With SHARED_KEY,
- * sequence numbers 0 and 1 are two tries of one idempotency key.
+ * A transaction is opened before it reserves, or afterwards, under a sequence
+ * number that the group has GRANTED to one coordinator, its owner. That opening
+ * records the shards' answers in the same entry. With SHARED_KEY, sequence
+ * numbers 0 and 1 are two tries of one idempotency key.
+ *
+ * Stored logs of version 2 also have an opening in parallel, which PRESUMES that
+ * every shard admits its patient. If all do, the owner answers the caller at
+ * once, and tells the group later.
  *
  * Each DEFECT_* macro removes one rule. spec/check requires each to fail.
  */
@@ -162,7 +165,7 @@ inline commit(sequence, actual_cost, uncharged_mask) {
 
 /* The steps that need a live coordinator. Nothing forces them to happen. */
 active proctype coordinators() {
-  byte sequence, shard, actual_cost, uncharged_mask;
+  byte sequence, shard, actual_cost, uncharged_mask, admitted_mask;
   do
   :: atomic {
       select (sequence : 0 .. TRANSACTION_COUNT - 1);
@@ -171,6 +174,17 @@ active proctype coordinators() {
       :: sequence == next_sequence && MAY_OPEN(sequence) -> open(sequence, OPEN); next_sequence++
       :: sequence == next_sequence && sequence < 2 -> state[sequence] = GRANTED; next_sequence++
       :: state[sequence] == GRANTED && MAY_OPEN(sequence) -> open(sequence, PRESUMED); owner[sequence] = WAITING
+      /* The owner has reserved first. It has no usable answers, or records those of any shards. */
+      :: state[sequence] == GRANTED && MAY_OPEN(sequence) -> open(sequence, OPEN)
+#ifdef DEFECT_SECOND_TRY_ADMITS
+      :: state[sequence] == GRANTED ->
+#else
+      :: state[sequence] == GRANTED && MAY_OPEN(sequence) ->
+#endif
+        select (admitted_mask : 0 .. (1 << SHARD_COUNT) - 1);
+        is_admitted[PAIR(sequence, 0)] = has_answered[PAIR(sequence, 0)] && (admitted_mask & 1);
+        is_admitted[PAIR(sequence, 1)] = has_answered[PAIR(sequence, 1)] && (admitted_mask & 2);
+        open(sequence, RESERVED)
 #ifdef DEFECT_OPEN_AFTER_GRANT_EXPIRY
       :: state[sequence] == ABORTED && queue_length < TRANSACTION_COUNT && MAY_OPEN(sequence) -> open(sequence, OPEN)
 #endif
@@ -211,7 +225,7 @@ active proctype coordinators() {
 #endif
       :: true -> skip
       fi;
-      sequence = 0; shard = 0; actual_cost = 0; uncharged_mask = 0
+      sequence = 0; shard = 0; actual_cost = 0; uncharged_mask = 0; admitted_mask = 0
     }
   od
 }

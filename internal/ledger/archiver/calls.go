@@ -95,8 +95,9 @@ func (archiver *Archiver) newFilter(isSampled bool) replication.ResultFilter {
 		rule := FindRule(id, command, isSampled)
 		if rule == RuleCountHold || rule == RuleCountAdmission {
 			var isCounted bool
-			group.costUnits, isCounted = AppendCosts(group.costUnits[:0], id, command, outcome.Result)
-			if !isCounted || !isSampled && group.gate.AdmitCosts(outcome.Index, outcome.Term, barrierIndex, group.costUnits, archiver.GetPolicies()) {
+			policies := archiver.GetPolicies()
+			group.costUnits, isCounted = AppendCosts(group.costUnits[:0], id, command, outcome.Result, policies)
+			if !isCounted || !isSampled && group.gate.AdmitCosts(outcome.Index, outcome.Term, barrierIndex, group.costUnits, policies) {
 				awaitedIndex = 0
 			}
 		}
@@ -132,8 +133,9 @@ func (archiver *Archiver) wouldWait(id sharding.GroupID, rule Rule, command []by
 	} else if rule == RuleWait {
 		return true
 	}
-	costUnits, isKnown := appendExpectedCosts(group.costUnits[:0], id, command)
-	return isKnown && (isSampled || !group.gate.HasRoom(costUnits, archiver.GetPolicies()))
+	policies := archiver.GetPolicies()
+	costUnits, isKnown := appendExpectedCosts(group.costUnits[:0], id, command, policies)
+	return isKnown && (isSampled || !group.gate.HasRoom(costUnits, policies))
 }
 
 // StartProposal is [replication.Host.StartProposal] behind the gate. It allocates nothing unless the result waits.

@@ -10,6 +10,8 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 // Rule says when the result of a command may leave the group's leader. A retry is a later entry, and has the same rule.
@@ -75,13 +77,14 @@ var rulesByKind = map[pomonav1.GroupKind]operationTable[Rule]{
 	pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD: newOperationTable(&statev1.ShardCommand{}, map[Rule][]protoreflect.Name{
 		RuleNoWait:       {"settle", "record_statement_read", "migrate_prior_spend"},
 		RuleApplyAndWait: {"withdraw_consent", "withdraw_patients", "update_merge"},
-		RuleCountHold:    {"reserve"},
+		RuleCountHold:    {"reserve", "reserve_batch"},
 	}),
 	// A round's OpenAttempt and Reserve commands wait, and the aggregator admits only the shards that have answered. So its
 	// commit has only archived holds, which a restore charges in full unless it has the outcome.
 	pomonav1.GroupKind_GROUP_KIND_DECISION: newOperationTable(&statev1.DecisionCommand{}, map[Rule][]protoreflect.Name{
 		RuleNoWait: {
 			"advance_clock", "renew_lease", "stage_chunk", "abort", "confirm_settlement", "release_model", "fail_round", "set_salt_key",
+			"grant_sequences",
 			"seal_history", "drop_history",
 		},
 		RuleApplyAndWait:   {"set_study_state", "require_manifest", "require_policies"},
@@ -103,6 +106,9 @@ var (
 	enterVersionNumber = getFieldNumber(&statev1.VersionCommand{}, "enter_version")
 	reserveStudyNumber = getFieldNumber(&statev1.Reserve{}, "study")
 	reserveCostsNumber = getFieldNumber(&statev1.Reserve{}, "cost_units")
+	batchNumber        = getFieldNumber(&statev1.ShardCommand{}, "reserve_batch")
+	batchTermsNumber   = getFieldNumber(&statev1.ReserveBatch{}, "terms")
+	batchDigestsNumber = getFieldNumber(&statev1.ReserveBatch{}, "transaction_digests")
 	openNumber         = getFieldNumber(&statev1.DecisionCommand{}, "open_transaction")
 	openCostsNumber    = getFieldNumber(&statev1.OpenTransaction{}, "cost_units")
 	outcomeNumber      = getFieldNumber(&statev1.DecisionResult{}, "outcome")
@@ -116,7 +122,7 @@ func FindRule(id sharding.GroupID, command []byte, isSampled bool) Rule {
 	switch rule, operation, found := rulesByKind[id.GetKind()].findOperation(command); {
 	case !found && findField(command, enterVersionNumber) != nil:
 		return RuleNoWait
-	case rule == RuleCountHold && (isSampled || len(findField(operation, reserveStudyNumber)) > 0):
+	case rule == RuleCountHold && (isSampled || findField(command, batchNumber) == nil && len(findField(operation, reserveStudyNumber)) > 0):
 		return RuleWait
 	case rule == ruleWaitIfSampled && isSampled:
 		return RuleApplyAndWait
@@ -129,9 +135,13 @@ func FindRule(id sharding.GroupID, command []byte, isSampled bool) Rule {
 
 // AppendCosts appends the costs, by policy ID, of a command with [RuleCountHold] or [RuleCountAdmission]. isCounted is
 // false for a result that shows no admitted set of a direct transaction.
-func AppendCosts(costUnits []uint64, id sharding.GroupID, command, result []byte) (extended []uint64, isCounted bool) {
+func AppendCosts(
+	costUnits []uint64, id sharding.GroupID, command, result []byte, policies []*pomonav1.Policy,
+) (extended []uint64, isCounted bool) {
 	var packed []byte
-	if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
+	if batch := findField(command, batchNumber); batch != nil && id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
+		return appendBatchCosts(costUnits, batch, policies), true
+	} else if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
 		_, reserve, _ := rulesByKind[id.GetKind()].findOperation(command)
 		packed = findField(reserve, reserveCostsNumber)
 	} else {
@@ -145,10 +155,23 @@ func AppendCosts(costUnits []uint64, id sharding.GroupID, command, result []byte
 	return appendPacked(costUnits, packed), true
 }
 
+// appendBatchCosts appends the costs of one hold that could charge a patient as much as all holds of a ReserveBatch.
+// The gate ignores a cost above the capacity, which admits nobody, so a sum of lower costs stops at the capacity.
+func appendBatchCosts(costUnits []uint64, batch []byte, policies []*pomonav1.Policy) []uint64 {
+	holdCount, start := uint64(len(findField(batch, batchDigestsNumber))/budget.TransactionDigestSize), len(costUnits)
+	costUnits = appendPacked(costUnits, findField(findField(batch, batchTermsNumber), reserveCostsNumber))
+	for policyID, units := range costUnits[start:] {
+		if policyID < len(policies) && units <= policies[policyID].CapacityUnits {
+			costUnits[start+policyID] = min(accounting.MultiplyUnits(units, holdCount), policies[policyID].CapacityUnits)
+		}
+	}
+	return costUnits
+}
+
 // appendExpectedCosts is like [AppendCosts] before the command is proposed. Only a Reserve and an OpenTransaction tell them.
-func appendExpectedCosts(costUnits []uint64, id sharding.GroupID, command []byte) (extended []uint64, isKnown bool) {
+func appendExpectedCosts(costUnits []uint64, id sharding.GroupID, command []byte, policies []*pomonav1.Policy) (extended []uint64, isKnown bool) {
 	if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
-		return AppendCosts(costUnits, id, command, nil)
+		return AppendCosts(costUnits, id, command, nil, policies)
 	}
 	open := findField(command, openNumber)
 	return appendPacked(costUnits, findField(open, openCostsNumber)), open != nil

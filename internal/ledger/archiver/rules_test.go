@@ -64,7 +64,7 @@ func TestOnlyADirectTransactionsAdmittedSetIsCounted(t *testing.T) {
 		{Subject: &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{}}, State: reserved}: false,
 	} {
 		outcome.CostUnits = []uint64{0, 1 << 60}
-		costUnits, isCounted := AppendCosts(nil, testDecisionGroup, nil, protocodec.MustMarshal(&statev1.DecisionResult{Outcome: outcome}))
+		costUnits, isCounted := AppendCosts(nil, testDecisionGroup, nil, protocodec.MustMarshal(&statev1.DecisionResult{Outcome: outcome}), nil)
 		if isCounted != isExpected || isCounted && !slices.Equal(costUnits, outcome.CostUnits) {
 			t.Errorf("%v has costs %v, and isCounted is %v", outcome, costUnits, isCounted)
 		}
@@ -75,7 +75,7 @@ func TestClassifyingAReserveAllocatesNothing(t *testing.T) {
 	encoded, costUnits := protocodec.MustMarshal(makeReserve("", 7, 0, 9)), make([]uint64, 0, 3)
 	if allocationCount := testing.AllocsPerRun(10, func() {
 		FindRule(testShard, encoded, false)
-		costUnits, _ = AppendCosts(costUnits[:0], testShard, encoded, nil)
+		costUnits, _ = AppendCosts(costUnits[:0], testShard, encoded, nil, nil)
 	}); allocationCount != 0 || !slices.Equal(costUnits, []uint64{7, 0, 9}) {
 		t.Errorf("costs are %v after %v allocations", costUnits, allocationCount)
 	}
@@ -89,14 +89,14 @@ func FuzzFindRule(f *testing.F) {
 		for _, id := range []sharding.GroupID{sharding.Catalog, testShard, testDecisionGroup} {
 			FindRule(id, encoded, false)
 			IsGatedQuery(id, encoded)
-			AppendCosts(nil, id, encoded, encoded)
+			AppendCosts(nil, id, encoded, encoded, nil)
 		}
 		var command statev1.ShardCommand
 		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, &command) != nil || command.GetReserve() == nil {
 			return
 		}
 		encoded = protocodec.MustMarshal(&command)
-		costUnits, _ := AppendCosts(nil, testShard, encoded, nil)
+		costUnits, _ := AppendCosts(nil, testShard, encoded, nil, nil)
 		isCounted := FindRule(testShard, encoded, false) == RuleCountHold
 		if !slices.Equal(costUnits, command.GetReserve().CostUnits) || isCounted != (command.GetReserve().Study == "") {
 			t.Errorf("%v has costs %v, and isCounted is %v", &command, costUnits, isCounted)

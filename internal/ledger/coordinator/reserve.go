@@ -23,6 +23,7 @@ import (
 // Coordinator is safe for concurrent use. Its errors are API errors.
 type Coordinator struct {
 	*Protocol
+	batcher    *Batcher
 	router     *router.Router
 	enrollment *enrollment.Cache
 	tokens     tokenCache
@@ -32,6 +33,7 @@ type Coordinator struct {
 func New(ctx context.Context, router *router.Router) *Coordinator {
 	coordinator := &Coordinator{router: router}
 	coordinator.Protocol = NewProtocol(nodeEnvironment{router}, router.GetLayout())
+	coordinator.batcher = NewBatcher(coordinator.Protocol, nodeEnvironment{router})
 	coordinator.enrollment = enrollment.NewCache(ctx, router.GetLayout().ShardCount, coordinator.fetchEnrollment)
 	return coordinator
 }
@@ -90,7 +92,7 @@ func appendReserveCalls(
 		current := &messages[index]
 		current.reserve = statev1.Reserve{
 			Id: template.Id, CostUnits: template.CostUnits, PatientSet: part.PatientSet,
-			TransactionDigest: template.TransactionDigest, FloorUnits: template.FloorUnits,
+			TransactionDigest: template.TransactionDigest, FloorUnits: template.FloorUnits, Speculative: template.Speculative,
 		}
 		current.command.Operation, current.operation.Reserve = &current.operation, &current.reserve
 		calls = append(calls, router.Call{
@@ -133,16 +135,25 @@ func collectAnswers(calls []router.Call, cohort *Cohort) ([]*statev1.ShardPatien
 func makeAdmitCommands(
 	subject *statev1.Subject, answers []*statev1.ShardPatients, namedCount uint64, maxBatchBytes int,
 ) (commands []*statev1.DecisionCommand) {
-	for _, batch := range batchAnswers(answers, maxBatchBytes) {
-		commands = append(commands,
-			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Admit{Admit: &statev1.Admit{Subject: subject, Admitted: batch}}})
-	}
-	final := commands[len(commands)-1].GetAdmit()
-	final.Final, final.NamedCount = true, namedCount
-	for _, answer := range answers {
-		final.AnsweredShards = append(final.AnsweredShards, answer.Shard)
+	batches := batchAnswers(answers, maxBatchBytes)
+	for index, batch := range batches {
+		admit := &statev1.Admit{Admitted: batch}
+		if index == len(batches)-1 {
+			admit = makeFinalAdmit(batch, answers, namedCount)
+		}
+		admit.Subject = subject
+		commands = append(commands, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Admit{Admit: admit}})
 	}
 	return commands
+}
+
+// makeFinalAdmit returns the command, without a subject, that records lastBatch and fixes answers as the admitted set.
+func makeFinalAdmit(lastBatch, answers []*statev1.ShardPatients, namedCount uint64) *statev1.Admit {
+	final := &statev1.Admit{Admitted: lastBatch, Final: true, NamedCount: namedCount, AnsweredShards: make([]uint32, len(answers))}
+	for index, answer := range answers {
+		final.AnsweredShards[index] = answer.Shard
+	}
+	return final
 }
 
 // admitAnswers records answers, which are in order of shard, and fixes the admitted set. exhaustion may be nil.

@@ -60,6 +60,18 @@ type callSet struct {
 	done         chan struct{}
 }
 
+func newCallSet(callCount int) *callSet {
+	set := &callSet{done: make(chan struct{})}
+	set.pendingCount.Store(int32(callCount))
+	return set
+}
+
+func (set *callSet) endCall() {
+	if set.pendingCount.Add(-1) == 0 {
+		close(set.done)
+	}
+}
+
 // pendingCall is a call that follows its group's changes of leader until it is answered or ctx ends. It has one
 // attempt at a time, which owns view and earlierSendCount. A small call needs no goroutine.
 type pendingCall struct {
@@ -68,13 +80,23 @@ type pendingCall struct {
 	id     sharding.GroupID
 	group  *group
 	call   peerv1.Call
-	set    *callSet
+	// done is called once, after result is set.
+	done   func()
 	result atomic.Pointer[peerv1.CallResult]
 	// hopCount is positive for a call that another node has sent through this one.
 	hopCount uint32
+	// isPaced makes the first attempt wait for the pacer's tick.
+	isPaced bool
 
 	view             *view
 	earlierSendCount int
+}
+
+func (pending *pendingCall) initialize(ctx context.Context, router *Router, call *Call, done func()) {
+	pending.ctx, pending.router, pending.id, pending.done = ctx, router, call.GroupID, done
+	if pending.call.Kind = peerv1.CallKind_CALL_KIND_PROPOSE; call.IsQuery {
+		pending.call.Kind = peerv1.CallKind_CALL_KIND_QUERY
+	}
 }
 
 func (pending *pendingCall) startCall(request proto.Message) {
@@ -93,6 +115,14 @@ func (pending *pendingCall) startCall(request proto.Message) {
 	case pending.call.Kind == peerv1.CallKind_CALL_KIND_PROPOSE:
 		pending.startProposal(request)
 	default:
+		pending.startFirstAttempt()
+	}
+}
+
+func (pending *pendingCall) startFirstAttempt() {
+	if pending.isPaced && len(pending.call.Payload) <= maxSmallCallBytes {
+		pending.router.pacer.AddTask(pending.startAttempt)
+	} else {
 		pending.startAttempt()
 	}
 }
@@ -102,9 +132,8 @@ func (pending *pendingCall) rejectCall(format string, arguments ...any) {
 }
 
 func (pending *pendingCall) setResult(result *peerv1.CallResult) {
-	if pending.result.Store(result); pending.set.pendingCount.Add(-1) == 0 {
-		close(pending.set.done)
-	}
+	pending.result.Store(result)
+	pending.done()
 }
 
 // startAttempt sends the call to the leader of the current view, and gives up when the view is replaced.
@@ -202,10 +231,10 @@ func (pending *pendingCall) newTimeoutResult() *peerv1.CallResult {
 }
 
 // waitForAnswer returns an answer that has arrived even if ctx has ended.
-func (pending *pendingCall) waitForAnswer() *peerv1.CallResult {
+func (pending *pendingCall) waitForAnswer(set *callSet) *peerv1.CallResult {
 	if pending.result.Load() == nil {
 		select {
-		case <-pending.set.done:
+		case <-set.done:
 		case <-pending.ctx.Done():
 		}
 	}
@@ -215,17 +244,16 @@ func (pending *pendingCall) waitForAnswer() *peerv1.CallResult {
 	return pending.newTimeoutResult()
 }
 
-// waitForResult decodes the answer into result.
-func (pending *pendingCall) waitForResult(result machineResult) error {
-	answer := pending.waitForAnswer()
+// decodeAnswer decodes the answer of group id into result.
+func decodeAnswer(id sharding.GroupID, answer *peerv1.CallResult, result machineResult) error {
 	if answer.IsUnarchived {
 		// The archive's error prevails over a rejection, which a restore could also undo.
-		_ = decodeResult(pending.id, answer.Payload, result)
+		_ = decodeResult(id, answer.Payload, result)
 		return unarchivedError{apierror.FromDetail(answer.Error)}
 	} else if answer.Error != nil {
 		return apierror.FromDetail(answer.Error)
 	}
-	return decodeResult(pending.id, answer.Payload, result)
+	return decodeResult(id, answer.Payload, result)
 }
 
 // unarchivedError is the API error of a call whose leader cannot write the archive.

@@ -28,11 +28,11 @@ func TestMarkedCallIsRepeatedAfterOverloadUntilItsDeadline(t *testing.T) {
 			if testCase.isMarked {
 				ctx = WithOverloadRetry(ctx)
 			}
-			pending := &pendingCall{ctx: ctx, router: &Router{}, group: &group{}, set: &callSet{done: make(chan struct{})}}
-			pending.set.pendingCount.Store(1)
+			set := newCallSet(1)
+			pending := &pendingCall{ctx: ctx, router: &Router{}, group: &group{}, done: set.endCall}
 			pending.group.view.Store(&view{isDown: true})
 			pending.finishAttempt(&peerv1.CallResult{Error: apierror.NewDetail(apierror.Overloaded, "the queue is full")})
-			if detail := pending.waitForAnswer().Error; detail.GetReason() != testCase.expectedReason || ctx.Err() != nil {
+			if detail := pending.waitForAnswer(set).Error; detail.GetReason() != testCase.expectedReason || ctx.Err() != nil {
 				t.Errorf("%+v: error is %v, and that of the context %v", testCase, detail, ctx.Err())
 			}
 		})

@@ -91,12 +91,12 @@ func (group *group) findProxy(ctx context.Context, candidateIDs []uint64) view {
 
 // serveAsProxy sends another node's call to the leader. That node has brought the group to the call's version.
 func (group *group) serveAsProxy(ctx context.Context, request *peerv1.ExecuteCallRequest) *peerv1.CallResult {
+	set := newCallSet(1)
 	pending := &pendingCall{
-		ctx: ctx, router: group.router, id: group.id, group: group, set: &callSet{done: make(chan struct{})},
+		ctx: ctx, router: group.router, id: group.id, group: group, done: set.endCall,
 		call: peerv1.Call{Kind: request.Call.GetKind(), Payload: request.Call.GetPayload()}, hopCount: request.HopCount,
 	}
-	pending.set.pendingCount.Store(1)
 	pending.startAttempt()
-	answer := pending.waitForAnswer()
+	answer := pending.waitForAnswer(set)
 	return &peerv1.CallResult{Payload: answer.Payload, Error: answer.Error, LeaderNodeId: group.view.Load().leaderID}
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
@@ -60,6 +61,7 @@ type Router struct {
 	// groups is not modified after New.
 	groups    map[sharding.GroupID]*group
 	forwarder *forwarder
+	pacer     batching.Pacer
 
 	peersMutex sync.RWMutex // guards peers
 	peers      map[uint64]*Peer
@@ -71,6 +73,7 @@ type Router struct {
 func New(ctx context.Context, options Options) *Router {
 	router := &Router{ctx: ctx, options: options, peers: map[uint64]*Peer{}, groups: map[sharding.GroupID]*group{}}
 	router.forwarder = newForwarder(gatedHost{options.Archiver, options.Host}, options.NodeID, options.Layout)
+	router.pacer.Interval, router.pacer.RunTick = pacingInterval, func(run func()) { run() }
 	options.Host.SetDatagramHandler(router.forwarder.handleDatagram)
 	for _, id := range options.Layout.ListGroups() {
 		router.groups[id] = newGroup(router, id)
@@ -123,25 +126,21 @@ type Call struct {
 // RunCalls runs calls in parallel, and waits for all of them. Those with a Timeout must have the same one, and
 // must come last.
 func (router *Router) RunCalls(ctx context.Context, calls []Call) {
-	pending, set := make([]pendingCall, len(calls)), &callSet{done: make(chan struct{})}
-	set.pendingCount.Store(int32(len(calls)))
-	hasTimeout, isSampled := false, IsSampled(ctx)
+	pending, set := make([]pendingCall, len(calls)), newCallSet(len(calls))
+	hasTimeout, isSampled, isPaced, endCall := false, IsSampled(ctx), ctx.Value(pacingKey{}) != nil, set.endCall
 	for index, call := range calls {
 		if call.Timeout != 0 && !hasTimeout {
 			timeoutCtx, cancel := context.WithTimeout(ctx, call.Timeout)
 			defer cancel()
 			ctx, hasTimeout = timeoutCtx, true
 		}
-		pending[index] = pendingCall{ctx: ctx, router: router, id: call.GroupID, set: set}
-		pending[index].call.IsSampled = isSampled
-		if pending[index].call.Kind = peerv1.CallKind_CALL_KIND_PROPOSE; call.IsQuery {
-			pending[index].call.Kind = peerv1.CallKind_CALL_KIND_QUERY
-		}
+		pending[index].initialize(ctx, router, &call, endCall)
+		pending[index].call.IsSampled, pending[index].isPaced = isSampled, isPaced
 		pending[index].startCall(call.Request)
 	}
 	// A wait ends only with all calls or with its own context, so the earliest deadline comes first.
 	for index := range slices.Backward(calls) {
-		calls[index].Err = pending[index].waitForResult(calls[index].Result)
+		calls[index].Err = decodeAnswer(calls[index].GroupID, pending[index].waitForAnswer(set), calls[index].Result)
 	}
 }
 

@@ -115,7 +115,7 @@ func (service *Service) reserveBudget(
 	if service.members.Placements.GetClusterVersion() >= clusterversion.Third {
 		minShardCount = uint32(cohort.GetMinShardCount())
 	}
-	reservation, err := service.coordinator.ReserveTransaction(markSampling(ctx, request.Mechanism), group, &statev1.OpenTransaction{
+	reservation, err := service.coordinator.ReserveDirectTransaction(markSampling(ctx, request.Mechanism), group, &statev1.OpenTransaction{
 		Id:             id,
 		RequestDigest:  hashRequest(request),
 		CostUnits:      costUnits,
@@ -127,7 +127,7 @@ func (service *Service) reserveBudget(
 		WallTimeUnixMs: time.Now().UnixMilli(),
 		Actor:          getActor(ctx),
 		Sampled:        isSampled(request.Mechanism),
-	}, cohort)
+	}, cohort, service.members.Placements.GetClusterVersion())
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +196,7 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 	commit := &statev1.Commit{Subject: decision.MakeTransactionSubject(id), RequestDigest: hashRequest(request)}
 	commit.Sampled = isSampled(request.Mechanism)
 	commit.Actor, commit.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
-	ctx = markSampling(ctx, request.Mechanism)
+	ctx = router.WithPacing(markSampling(ctx, request.Mechanism))
 	outcome, err := service.proposeCommit(ctx, request.Key, service.newTenantStaging(ctx), commit, request.Mechanism, uncharged)
 	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, err
 }

@@ -162,7 +162,7 @@ func (replica Replica) deliverSettlement(ctx context.Context, settlement Settlem
 	defer settlement.EndDelivery()
 	proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	result, err := replica.Router.ProposeToShard(proposalCtx, settlement.Shard, settlement.Command)
+	result, err := replica.Router.ProposeToShard(router.WithPacing(proposalCtx), settlement.Shard, settlement.Command)
 	if err == nil {
 		err = settlement.RecordResult(result)
 	}

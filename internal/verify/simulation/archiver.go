@@ -114,7 +114,7 @@ func (simulated *simulatedArchiver) deliverResult(groupID uint32, command []byte
 	case archiver.RuleNoWait:
 		awaitedIndex = 0
 	case archiver.RuleCountHold, archiver.RuleCountAdmission:
-		if costUnits, isCounted := archiver.AppendCosts(nil, group.id, command, outcome.Result); !isCounted {
+		if costUnits, isCounted := archiver.AppendCosts(nil, group.id, command, outcome.Result, simulated.archive.Policies); !isCounted {
 			awaitedIndex = 0
 		} else if group.gate.AdmitCosts(outcome.Index, outcome.Term, barrierIndex, costUnits, simulated.archive.Policies) {
 			awaitedIndex = 0

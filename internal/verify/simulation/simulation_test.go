@@ -197,7 +197,8 @@ func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 		rejected/admit_omits_presumed_shard rejected/commit_after_OUTCOME_STATE_OPEN
 		report/confirmed_false_attached_false report/confirmed_false_attached_true
 		report/confirmed_true_attached_false report/confirmed_true_attached_true
-		reserve/other_try_refused reserve/other_try_superseded version/entered`)
+		reserve/other_try_refused reserve/other_try_superseded version/entered
+		reserve/batch_shared_true open/granted_with_admit_true open/granted_with_admit_false open/granted_try_aborted`)
 }
 
 func TestMergesKeepOneAllowanceUnderFaults(t *testing.T) {

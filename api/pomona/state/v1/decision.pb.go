@@ -2027,7 +2027,9 @@ type OpenTransaction struct {
 	// shards have room in their queues of decisions.
 	MinShardCount uint32 `protobuf:"varint,37,opt,name=min_shard_count,json=minShardCount,proto3" json:"min_shard_count,omitempty"`
 	// As in Reserve.
-	FloorUnits    []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
+	FloorUnits []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
+	// Set from version 4, if the proposer has reserved before this command.
+	Granted       *GrantedOpening `protobuf:"bytes,60,opt,name=granted,proto3" json:"granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2153,6 +2155,72 @@ func (x *OpenTransaction) GetFloorUnits() []uint64 {
 	return nil
 }
 
+func (x *OpenTransaction) GetGranted() *GrantedOpening {
+	if x != nil {
+		return x.Granted
+	}
+	return nil
+}
+
+// GrantedOpening opens a transaction under the sequence number with which its
+// proposer has reserved on the opening's shards. If the command opens nothing, it
+// releases those holds. If the grant has expired, the opening takes a new number,
+// and admit is ignored.
+type GrantedOpening struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a SequenceGrant, and used for one transaction only.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// If set, applied after the opening, which also gives its subject. The result
+	// is then that of the Admit.
+	Admit         *Admit `protobuf:"bytes,2,opt,name=admit,proto3" json:"admit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantedOpening) Reset() {
+	*x = GrantedOpening{}
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantedOpening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantedOpening) ProtoMessage() {}
+
+func (x *GrantedOpening) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantedOpening.ProtoReflect.Descriptor instead.
+func (*GrantedOpening) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GrantedOpening) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *GrantedOpening) GetAdmit() *Admit {
+	if x != nil {
+		return x.Admit
+	}
+	return nil
+}
+
 // GrantSequences gives the proposer sequence numbers under which it may reserve
 // before their transactions are open. A repetition grants others, which expire.
 type GrantSequences struct {
@@ -2166,7 +2234,7 @@ type GrantSequences struct {
 
 func (x *GrantSequences) Reset() {
 	*x = GrantSequences{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2246,7 @@ func (x *GrantSequences) String() string {
 func (*GrantSequences) ProtoMessage() {}
 
 func (x *GrantSequences) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2259,7 @@ func (x *GrantSequences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantSequences.ProtoReflect.Descriptor instead.
 func (*GrantSequences) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GrantSequences) GetSequenceCount() uint32 {
@@ -2218,14 +2286,16 @@ type SequenceGrant struct {
 	// As in Reservation.
 	Shards []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// The group aborts the unopened sequence numbers at this time.
-	DeadlineMs    uint64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	DeadlineMs uint64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// From version 4, as in TransactionRecord.
+	AwaitsClock   bool `protobuf:"varint,5,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SequenceGrant) Reset() {
 	*x = SequenceGrant{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2307,7 @@ func (x *SequenceGrant) String() string {
 func (*SequenceGrant) ProtoMessage() {}
 
 func (x *SequenceGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2320,7 @@ func (x *SequenceGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceGrant.ProtoReflect.Descriptor instead.
 func (*SequenceGrant) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SequenceGrant) GetFirstSequence() uint64 {
@@ -2281,6 +2351,13 @@ func (x *SequenceGrant) GetDeadlineMs() uint64 {
 	return 0
 }
 
+func (x *SequenceGrant) GetAwaitsClock() bool {
+	if x != nil {
+		return x.AwaitsClock
+	}
+	return false
+}
+
 // Presumption opens a transaction in parallel with its Reserve commands, and
 // records the admitted set for the case that every shard admits every patient.
 type Presumption struct {
@@ -2295,7 +2372,7 @@ type Presumption struct {
 
 func (x *Presumption) Reset() {
 	*x = Presumption{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2384,7 @@ func (x *Presumption) String() string {
 func (*Presumption) ProtoMessage() {}
 
 func (x *Presumption) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2397,7 @@ func (x *Presumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presumption.ProtoReflect.Descriptor instead.
 func (*Presumption) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Presumption) GetSequence() uint64 {
@@ -2352,7 +2429,7 @@ type PresumptionReport struct {
 
 func (x *PresumptionReport) Reset() {
 	*x = PresumptionReport{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2441,7 @@ func (x *PresumptionReport) String() string {
 func (*PresumptionReport) ProtoMessage() {}
 
 func (x *PresumptionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2454,7 @@ func (x *PresumptionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresumptionReport.ProtoReflect.Descriptor instead.
 func (*PresumptionReport) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PresumptionReport) GetId() *v1.TransactionID {
@@ -2411,7 +2488,7 @@ type ReportPresumptions struct {
 
 func (x *ReportPresumptions) Reset() {
 	*x = ReportPresumptions{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2500,7 @@ func (x *ReportPresumptions) String() string {
 func (*ReportPresumptions) ProtoMessage() {}
 
 func (x *ReportPresumptions) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2513,7 @@ func (x *ReportPresumptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPresumptions.ProtoReflect.Descriptor instead.
 func (*ReportPresumptions) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportPresumptions) GetReports() []*PresumptionReport {
@@ -2459,7 +2536,7 @@ type AttemptOpening struct {
 
 func (x *AttemptOpening) Reset() {
 	*x = AttemptOpening{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2548,7 @@ func (x *AttemptOpening) String() string {
 func (*AttemptOpening) ProtoMessage() {}
 
 func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2561,7 @@ func (x *AttemptOpening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptOpening.ProtoReflect.Descriptor instead.
 func (*AttemptOpening) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AttemptOpening) GetStudy() string {
@@ -2540,7 +2617,7 @@ type OpenAttempt struct {
 
 func (x *OpenAttempt) Reset() {
 	*x = OpenAttempt{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2629,7 @@ func (x *OpenAttempt) String() string {
 func (*OpenAttempt) ProtoMessage() {}
 
 func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2642,7 @@ func (x *OpenAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAttempt.ProtoReflect.Descriptor instead.
 func (*OpenAttempt) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenAttempt) GetRequest() *AttemptOpening {
@@ -2661,7 +2738,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2750,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2763,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Admit) GetSubject() *Subject {
@@ -2768,7 +2845,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2857,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2870,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Commit) GetSubject() *Subject {
@@ -2892,7 +2969,7 @@ type RoundCommit struct {
 
 func (x *RoundCommit) Reset() {
 	*x = RoundCommit{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2981,7 @@ func (x *RoundCommit) String() string {
 func (*RoundCommit) ProtoMessage() {}
 
 func (x *RoundCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2994,7 @@ func (x *RoundCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundCommit.ProtoReflect.Descriptor instead.
 func (*RoundCommit) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RoundCommit) GetCertificate() *v1.SurvivorCertificate {
@@ -2987,7 +3064,7 @@ type RequireManifest struct {
 
 func (x *RequireManifest) Reset() {
 	*x = RequireManifest{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3076,7 @@ func (x *RequireManifest) String() string {
 func (*RequireManifest) ProtoMessage() {}
 
 func (x *RequireManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3089,7 @@ func (x *RequireManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequireManifest.ProtoReflect.Descriptor instead.
 func (*RequireManifest) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequireManifest) GetSequence() uint64 {
@@ -3035,7 +3112,7 @@ type RequirePolicies struct {
 
 func (x *RequirePolicies) Reset() {
 	*x = RequirePolicies{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3124,7 @@ func (x *RequirePolicies) String() string {
 func (*RequirePolicies) ProtoMessage() {}
 
 func (x *RequirePolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3137,7 @@ func (x *RequirePolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequirePolicies.ProtoReflect.Descriptor instead.
 func (*RequirePolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RequirePolicies) GetVersion() uint64 {
@@ -3087,7 +3164,7 @@ type StagedPackage struct {
 
 func (x *StagedPackage) Reset() {
 	*x = StagedPackage{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3176,7 @@ func (x *StagedPackage) String() string {
 func (*StagedPackage) ProtoMessage() {}
 
 func (x *StagedPackage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3189,7 @@ func (x *StagedPackage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPackage.ProtoReflect.Descriptor instead.
 func (*StagedPackage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StagedPackage) GetTrustee() string {
@@ -3147,7 +3224,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3236,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3249,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Abort) GetSubject() *Subject {
@@ -3227,7 +3304,7 @@ type ConfirmSettlement struct {
 
 func (x *ConfirmSettlement) Reset() {
 	*x = ConfirmSettlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3316,7 @@ func (x *ConfirmSettlement) String() string {
 func (*ConfirmSettlement) ProtoMessage() {}
 
 func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3329,7 @@ func (x *ConfirmSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettlement.ProtoReflect.Descriptor instead.
 func (*ConfirmSettlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConfirmSettlement) GetCursors() []*ShardCursor {
@@ -3272,7 +3349,7 @@ type ShardCursor struct {
 
 func (x *ShardCursor) Reset() {
 	*x = ShardCursor{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3361,7 @@ func (x *ShardCursor) String() string {
 func (*ShardCursor) ProtoMessage() {}
 
 func (x *ShardCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3374,7 @@ func (x *ShardCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCursor.ProtoReflect.Descriptor instead.
 func (*ShardCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardCursor) GetShard() uint32 {
@@ -3327,7 +3404,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3416,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3429,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RenewLease) GetAggregatorName() string {
@@ -3394,7 +3471,7 @@ type LeaseRenewal struct {
 
 func (x *LeaseRenewal) Reset() {
 	*x = LeaseRenewal{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3483,7 @@ func (x *LeaseRenewal) String() string {
 func (*LeaseRenewal) ProtoMessage() {}
 
 func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3496,7 @@ func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
 func (*LeaseRenewal) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeaseRenewal) GetDecisionGroup() uint32 {
@@ -3494,7 +3571,7 @@ type SetStudyState struct {
 
 func (x *SetStudyState) Reset() {
 	*x = SetStudyState{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3583,7 @@ func (x *SetStudyState) String() string {
 func (*SetStudyState) ProtoMessage() {}
 
 func (x *SetStudyState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3596,7 @@ func (x *SetStudyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyState.ProtoReflect.Descriptor instead.
 func (*SetStudyState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetStudyState) GetStudy() string {
@@ -3569,7 +3646,7 @@ type FailRound struct {
 
 func (x *FailRound) Reset() {
 	*x = FailRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3658,7 @@ func (x *FailRound) String() string {
 func (*FailRound) ProtoMessage() {}
 
 func (x *FailRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3671,7 @@ func (x *FailRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRound.ProtoReflect.Descriptor instead.
 func (*FailRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FailRound) GetAttempt() *v1.AttemptID {
@@ -3632,7 +3709,7 @@ type PinModel struct {
 
 func (x *PinModel) Reset() {
 	*x = PinModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3721,7 @@ func (x *PinModel) String() string {
 func (*PinModel) ProtoMessage() {}
 
 func (x *PinModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3734,7 @@ func (x *PinModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModel.ProtoReflect.Descriptor instead.
 func (*PinModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PinModel) GetStudy() string {
@@ -3720,7 +3797,7 @@ type CreateStudy struct {
 
 func (x *CreateStudy) Reset() {
 	*x = CreateStudy{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3809,7 @@ func (x *CreateStudy) String() string {
 func (*CreateStudy) ProtoMessage() {}
 
 func (x *CreateStudy) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3822,7 @@ func (x *CreateStudy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudy.ProtoReflect.Descriptor instead.
 func (*CreateStudy) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateStudy) GetName() string {
@@ -3871,7 +3948,7 @@ type ReleaseModel struct {
 
 func (x *ReleaseModel) Reset() {
 	*x = ReleaseModel{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +3960,7 @@ func (x *ReleaseModel) String() string {
 func (*ReleaseModel) ProtoMessage() {}
 
 func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +3973,7 @@ func (x *ReleaseModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModel.ProtoReflect.Descriptor instead.
 func (*ReleaseModel) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReleaseModel) GetAttempt() *v1.AttemptID {
@@ -4002,7 +4079,7 @@ type ResolveHolds struct {
 
 func (x *ResolveHolds) Reset() {
 	*x = ResolveHolds{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4091,7 @@ func (x *ResolveHolds) String() string {
 func (*ResolveHolds) ProtoMessage() {}
 
 func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4104,7 @@ func (x *ResolveHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveHolds.ProtoReflect.Descriptor instead.
 func (*ResolveHolds) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ResolveHolds) GetPatientIndex() uint32 {
@@ -4062,7 +4139,7 @@ type HoldResolution struct {
 
 func (x *HoldResolution) Reset() {
 	*x = HoldResolution{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4151,7 @@ func (x *HoldResolution) String() string {
 func (*HoldResolution) ProtoMessage() {}
 
 func (x *HoldResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4164,7 @@ func (x *HoldResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResolution.ProtoReflect.Descriptor instead.
 func (*HoldResolution) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HoldResolution) GetState() HoldState {
@@ -4116,7 +4193,7 @@ type GetSettlements struct {
 
 func (x *GetSettlements) Reset() {
 	*x = GetSettlements{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4128,7 +4205,7 @@ func (x *GetSettlements) String() string {
 func (*GetSettlements) ProtoMessage() {}
 
 func (x *GetSettlements) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4141,7 +4218,7 @@ func (x *GetSettlements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlements.ProtoReflect.Descriptor instead.
 func (*GetSettlements) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetSettlements) GetCursors() []*ShardCursor {
@@ -4161,7 +4238,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4250,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4263,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Settlement) GetShard() uint32 {
@@ -4214,7 +4291,7 @@ type GetCommittedRound struct {
 
 func (x *GetCommittedRound) Reset() {
 	*x = GetCommittedRound{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4303,7 @@ func (x *GetCommittedRound) String() string {
 func (*GetCommittedRound) ProtoMessage() {}
 
 func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4316,7 @@ func (x *GetCommittedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRound.ProtoReflect.Descriptor instead.
 func (*GetCommittedRound) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetCommittedRound) GetRequest() *v1.GetCommittedRoundRequest {
@@ -4268,7 +4345,7 @@ type SetSaltKey struct {
 
 func (x *SetSaltKey) Reset() {
 	*x = SetSaltKey{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4357,7 @@ func (x *SetSaltKey) String() string {
 func (*SetSaltKey) ProtoMessage() {}
 
 func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4370,7 @@ func (x *SetSaltKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSaltKey.ProtoReflect.Descriptor instead.
 func (*SetSaltKey) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetSaltKey) GetKey() []byte {
@@ -4312,7 +4389,7 @@ type ListUnrestrictedRecords struct {
 
 func (x *ListUnrestrictedRecords) Reset() {
 	*x = ListUnrestrictedRecords{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4401,7 @@ func (x *ListUnrestrictedRecords) String() string {
 func (*ListUnrestrictedRecords) ProtoMessage() {}
 
 func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4414,7 @@ func (x *ListUnrestrictedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnrestrictedRecords.ProtoReflect.Descriptor instead.
 func (*ListUnrestrictedRecords) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListUnrestrictedRecords) GetRequest() *v1.ListAuditRecordsRequest {
@@ -4355,7 +4432,7 @@ type GetDecisionStatistics struct {
 
 func (x *GetDecisionStatistics) Reset() {
 	*x = GetDecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4444,7 @@ func (x *GetDecisionStatistics) String() string {
 func (*GetDecisionStatistics) ProtoMessage() {}
 
 func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4457,7 @@ func (x *GetDecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionStatistics.ProtoReflect.Descriptor instead.
 func (*GetDecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
 }
 
 type DecisionStatistics struct {
@@ -4400,7 +4477,7 @@ type DecisionStatistics struct {
 
 func (x *DecisionStatistics) Reset() {
 	*x = DecisionStatistics{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4489,7 @@ func (x *DecisionStatistics) String() string {
 func (*DecisionStatistics) ProtoMessage() {}
 
 func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4502,7 @@ func (x *DecisionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionStatistics.ProtoReflect.Descriptor instead.
 func (*DecisionStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DecisionStatistics) GetNowMs() uint64 {
@@ -4497,7 +4574,7 @@ type DecisionGroupRecord struct {
 
 func (x *DecisionGroupRecord) Reset() {
 	*x = DecisionGroupRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4586,7 @@ func (x *DecisionGroupRecord) String() string {
 func (*DecisionGroupRecord) ProtoMessage() {}
 
 func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4522,7 +4599,7 @@ func (x *DecisionGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionGroupRecord.ProtoReflect.Descriptor instead.
 func (*DecisionGroupRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DecisionGroupRecord) GetFormatVersion() uint32 {
@@ -4601,7 +4678,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4613,7 +4690,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4626,7 +4703,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TransactionRecord) GetOutcome() *v1.Outcome {
@@ -4697,7 +4774,7 @@ type QueuedDecisionRecord struct {
 
 func (x *QueuedDecisionRecord) Reset() {
 	*x = QueuedDecisionRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4786,7 @@ func (x *QueuedDecisionRecord) String() string {
 func (*QueuedDecisionRecord) ProtoMessage() {}
 
 func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4799,7 @@ func (x *QueuedDecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedDecisionRecord.ProtoReflect.Descriptor instead.
 func (*QueuedDecisionRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{48}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *QueuedDecisionRecord) GetShard() uint32 {
@@ -4765,7 +4842,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4854,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4867,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{49}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LeaseRecord) GetIncarnation() uint64 {
@@ -4872,7 +4949,7 @@ type StagedBlobRecord struct {
 
 func (x *StagedBlobRecord) Reset() {
 	*x = StagedBlobRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4884,7 +4961,7 @@ func (x *StagedBlobRecord) String() string {
 func (*StagedBlobRecord) ProtoMessage() {}
 
 func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4897,7 +4974,7 @@ func (x *StagedBlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedBlobRecord.ProtoReflect.Descriptor instead.
 func (*StagedBlobRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{50}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StagedBlobRecord) GetBlob() *Blob {
@@ -4989,7 +5066,7 @@ type StudyRecord struct {
 
 func (x *StudyRecord) Reset() {
 	*x = StudyRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5001,7 +5078,7 @@ func (x *StudyRecord) String() string {
 func (*StudyRecord) ProtoMessage() {}
 
 func (x *StudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[51]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5014,7 +5091,7 @@ func (x *StudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyRecord.ProtoReflect.Descriptor instead.
 func (*StudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{51}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StudyRecord) GetDefinition() *CreateStudy {
@@ -5228,7 +5305,7 @@ type ModelRecord struct {
 
 func (x *ModelRecord) Reset() {
 	*x = ModelRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5240,7 +5317,7 @@ func (x *ModelRecord) String() string {
 func (*ModelRecord) ProtoMessage() {}
 
 func (x *ModelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[52]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5253,7 +5330,7 @@ func (x *ModelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRecord.ProtoReflect.Descriptor instead.
 func (*ModelRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{52}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ModelRecord) GetMetadata() *v1.ModelVersion {
@@ -5306,7 +5383,7 @@ type SaltRecord struct {
 
 func (x *SaltRecord) Reset() {
 	*x = SaltRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[53]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5318,7 +5395,7 @@ func (x *SaltRecord) String() string {
 func (*SaltRecord) ProtoMessage() {}
 
 func (x *SaltRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[53]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5331,7 +5408,7 @@ func (x *SaltRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaltRecord.ProtoReflect.Descriptor instead.
 func (*SaltRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{53}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SaltRecord) GetKey() []byte {
@@ -5375,7 +5452,7 @@ type TransactionAccessRecord struct {
 
 func (x *TransactionAccessRecord) Reset() {
 	*x = TransactionAccessRecord{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[54]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5387,7 +5464,7 @@ func (x *TransactionAccessRecord) String() string {
 func (*TransactionAccessRecord) ProtoMessage() {}
 
 func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[54]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5400,7 +5477,7 @@ func (x *TransactionAccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionAccessRecord.ProtoReflect.Descriptor instead.
 func (*TransactionAccessRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{54}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TransactionAccessRecord) GetHistoryPosition() uint64 {
@@ -5467,7 +5544,7 @@ type ReadChunk struct {
 
 func (x *ReadChunk) Reset() {
 	*x = ReadChunk{}
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[55]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5479,7 +5556,7 @@ func (x *ReadChunk) String() string {
 func (*ReadChunk) ProtoMessage() {}
 
 func (x *ReadChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_decision_proto_msgTypes[55]
+	mi := &file_pomona_state_v1_decision_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5492,7 +5569,7 @@ func (x *ReadChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunk.ProtoReflect.Descriptor instead.
 func (*ReadChunk) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{55}
+	return file_pomona_state_v1_decision_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReadChunk) GetBlob() *Blob {
@@ -5682,7 +5759,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x10recovered_models\x18\x02 \x03(\v2\x1c.pomona.state.v1.ModelRecordR\x0frecoveredModels\x124\n" +
 	"\x16unrecorded_round_count\x18\x03 \x01(\x04R\x14unrecordedRoundCount\x122\n" +
 	"\x15unrecorded_cost_units\x18\x04 \x03(\x04R\x13unrecordedCostUnits\x12>\n" +
-	"\x0foptimizer_state\x18\x06 \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerStateJ\x04\b\x05\x10\x06\"\xff\x03\n" +
+	"\x0foptimizer_state\x18\x06 \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerStateJ\x04\b\x05\x10\x06\"\xba\x04\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -5699,17 +5776,22 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\x12&\n" +
 	"\x0fmin_shard_count\x18% \x01(\rR\rminShardCount\x12\x1f\n" +
 	"\vfloor_units\x18Z \x03(\x04R\n" +
-	"floorUnits\"X\n" +
+	"floorUnits\x129\n" +
+	"\agranted\x18< \x01(\v2\x1f.pomona.state.v1.GrantedOpeningR\agranted\"Z\n" +
+	"\x0eGrantedOpening\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +
+	"\x05admit\x18\x02 \x01(\v2\x16.pomona.state.v1.AdmitR\x05admit\"X\n" +
 	"\x0eGrantSequences\x12%\n" +
 	"\x0esequence_count\x18\x01 \x01(\rR\rsequenceCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\"\x98\x01\n" +
+	"shardCount\"\xbb\x01\n" +
 	"\rSequenceGrant\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12'\n" +
 	"\x0funopened_bitmap\x18\x02 \x01(\fR\x0eunopenedBitmap\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x04R\n" +
-	"deadlineMs\"e\n" +
+	"deadlineMs\x12!\n" +
+	"\fawaits_clock\x18\x05 \x01(\bR\vawaitsClock\"e\n" +
 	"\vPresumption\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bpatients\x18\x02 \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpatients\"w\n" +
@@ -6019,7 +6101,7 @@ func file_pomona_state_v1_decision_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_decision_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_pomona_state_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(BlobKind)(0),                        // 0: pomona.state.v1.BlobKind
 	(HoldState)(0),                       // 1: pomona.state.v1.HoldState
@@ -6037,244 +6119,247 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*RestoreGroup)(nil),                 // 13: pomona.state.v1.RestoreGroup
 	(*StudyRestore)(nil),                 // 14: pomona.state.v1.StudyRestore
 	(*OpenTransaction)(nil),              // 15: pomona.state.v1.OpenTransaction
-	(*GrantSequences)(nil),               // 16: pomona.state.v1.GrantSequences
-	(*SequenceGrant)(nil),                // 17: pomona.state.v1.SequenceGrant
-	(*Presumption)(nil),                  // 18: pomona.state.v1.Presumption
-	(*PresumptionReport)(nil),            // 19: pomona.state.v1.PresumptionReport
-	(*ReportPresumptions)(nil),           // 20: pomona.state.v1.ReportPresumptions
-	(*AttemptOpening)(nil),               // 21: pomona.state.v1.AttemptOpening
-	(*OpenAttempt)(nil),                  // 22: pomona.state.v1.OpenAttempt
-	(*Admit)(nil),                        // 23: pomona.state.v1.Admit
-	(*Commit)(nil),                       // 24: pomona.state.v1.Commit
-	(*RoundCommit)(nil),                  // 25: pomona.state.v1.RoundCommit
-	(*RequireManifest)(nil),              // 26: pomona.state.v1.RequireManifest
-	(*RequirePolicies)(nil),              // 27: pomona.state.v1.RequirePolicies
-	(*StagedPackage)(nil),                // 28: pomona.state.v1.StagedPackage
-	(*Abort)(nil),                        // 29: pomona.state.v1.Abort
-	(*ConfirmSettlement)(nil),            // 30: pomona.state.v1.ConfirmSettlement
-	(*ShardCursor)(nil),                  // 31: pomona.state.v1.ShardCursor
-	(*RenewLease)(nil),                   // 32: pomona.state.v1.RenewLease
-	(*LeaseRenewal)(nil),                 // 33: pomona.state.v1.LeaseRenewal
-	(*SetStudyState)(nil),                // 34: pomona.state.v1.SetStudyState
-	(*FailRound)(nil),                    // 35: pomona.state.v1.FailRound
-	(*PinModel)(nil),                     // 36: pomona.state.v1.PinModel
-	(*CreateStudy)(nil),                  // 37: pomona.state.v1.CreateStudy
-	(*ReleaseModel)(nil),                 // 38: pomona.state.v1.ReleaseModel
-	(*ResolveHolds)(nil),                 // 39: pomona.state.v1.ResolveHolds
-	(*HoldResolution)(nil),               // 40: pomona.state.v1.HoldResolution
-	(*GetSettlements)(nil),               // 41: pomona.state.v1.GetSettlements
-	(*Settlement)(nil),                   // 42: pomona.state.v1.Settlement
-	(*GetCommittedRound)(nil),            // 43: pomona.state.v1.GetCommittedRound
-	(*SetSaltKey)(nil),                   // 44: pomona.state.v1.SetSaltKey
-	(*ListUnrestrictedRecords)(nil),      // 45: pomona.state.v1.ListUnrestrictedRecords
-	(*GetDecisionStatistics)(nil),        // 46: pomona.state.v1.GetDecisionStatistics
-	(*DecisionStatistics)(nil),           // 47: pomona.state.v1.DecisionStatistics
-	(*DecisionGroupRecord)(nil),          // 48: pomona.state.v1.DecisionGroupRecord
-	(*TransactionRecord)(nil),            // 49: pomona.state.v1.TransactionRecord
-	(*QueuedDecisionRecord)(nil),         // 50: pomona.state.v1.QueuedDecisionRecord
-	(*LeaseRecord)(nil),                  // 51: pomona.state.v1.LeaseRecord
-	(*StagedBlobRecord)(nil),             // 52: pomona.state.v1.StagedBlobRecord
-	(*StudyRecord)(nil),                  // 53: pomona.state.v1.StudyRecord
-	(*ModelRecord)(nil),                  // 54: pomona.state.v1.ModelRecord
-	(*SaltRecord)(nil),                   // 55: pomona.state.v1.SaltRecord
-	(*TransactionAccessRecord)(nil),      // 56: pomona.state.v1.TransactionAccessRecord
-	(*ReadChunk)(nil),                    // 57: pomona.state.v1.ReadChunk
-	(*SealHistory)(nil),                  // 58: pomona.state.v1.SealHistory
-	(*DropHistory)(nil),                  // 59: pomona.state.v1.DropHistory
-	(*UpdateGrant)(nil),                  // 60: pomona.state.v1.UpdateGrant
-	(*CloseGrant)(nil),                   // 61: pomona.state.v1.CloseGrant
-	(*RecordProjectChanges)(nil),         // 62: pomona.state.v1.RecordProjectChanges
-	(*v1.GetStudyRequest)(nil),           // 63: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 64: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 65: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 66: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 67: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 68: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 69: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 70: pomona.state.v1.ListAccessRecords
-	(*v1.ListPoliciesRequest)(nil),       // 71: pomona.v1.ListPoliciesRequest
-	(*ReadHistory)(nil),                  // 72: pomona.state.v1.ReadHistory
-	(*DeriveSalts)(nil),                  // 73: pomona.state.v1.DeriveSalts
-	(*ListOpenStudies)(nil),              // 74: pomona.state.v1.ListOpenStudies
-	(*v1.Error)(nil),                     // 75: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 76: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 77: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 78: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 79: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 80: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 81: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 82: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 83: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 84: pomona.v1.ListAccessRecordsResponse
-	(*HistoryPage)(nil),                  // 85: pomona.state.v1.HistoryPage
-	(*SealedLookup)(nil),                 // 86: pomona.state.v1.SealedLookup
-	(*DroppedStudy)(nil),                 // 87: pomona.state.v1.DroppedStudy
-	(*GrantResult)(nil),                  // 88: pomona.state.v1.GrantResult
-	(*v1.AttemptID)(nil),                 // 89: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 90: pomona.v1.TransactionID
-	(*Exhaustion)(nil),                   // 91: pomona.state.v1.Exhaustion
-	(*v1.SurvivorCertificate)(nil),       // 92: pomona.v1.SurvivorCertificate
-	(*v1.Policy)(nil),                    // 93: pomona.v1.Policy
-	(v1.LeaseMode)(0),                    // 94: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 95: pomona.v1.StudyState
-	(*StudyGrant)(nil),                   // 96: pomona.state.v1.StudyGrant
-	(*v1.Evaluation)(nil),                // 97: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 98: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 99: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 100: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 101: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 102: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 103: pomona.v1.ModelVersion
+	(*GrantedOpening)(nil),               // 16: pomona.state.v1.GrantedOpening
+	(*GrantSequences)(nil),               // 17: pomona.state.v1.GrantSequences
+	(*SequenceGrant)(nil),                // 18: pomona.state.v1.SequenceGrant
+	(*Presumption)(nil),                  // 19: pomona.state.v1.Presumption
+	(*PresumptionReport)(nil),            // 20: pomona.state.v1.PresumptionReport
+	(*ReportPresumptions)(nil),           // 21: pomona.state.v1.ReportPresumptions
+	(*AttemptOpening)(nil),               // 22: pomona.state.v1.AttemptOpening
+	(*OpenAttempt)(nil),                  // 23: pomona.state.v1.OpenAttempt
+	(*Admit)(nil),                        // 24: pomona.state.v1.Admit
+	(*Commit)(nil),                       // 25: pomona.state.v1.Commit
+	(*RoundCommit)(nil),                  // 26: pomona.state.v1.RoundCommit
+	(*RequireManifest)(nil),              // 27: pomona.state.v1.RequireManifest
+	(*RequirePolicies)(nil),              // 28: pomona.state.v1.RequirePolicies
+	(*StagedPackage)(nil),                // 29: pomona.state.v1.StagedPackage
+	(*Abort)(nil),                        // 30: pomona.state.v1.Abort
+	(*ConfirmSettlement)(nil),            // 31: pomona.state.v1.ConfirmSettlement
+	(*ShardCursor)(nil),                  // 32: pomona.state.v1.ShardCursor
+	(*RenewLease)(nil),                   // 33: pomona.state.v1.RenewLease
+	(*LeaseRenewal)(nil),                 // 34: pomona.state.v1.LeaseRenewal
+	(*SetStudyState)(nil),                // 35: pomona.state.v1.SetStudyState
+	(*FailRound)(nil),                    // 36: pomona.state.v1.FailRound
+	(*PinModel)(nil),                     // 37: pomona.state.v1.PinModel
+	(*CreateStudy)(nil),                  // 38: pomona.state.v1.CreateStudy
+	(*ReleaseModel)(nil),                 // 39: pomona.state.v1.ReleaseModel
+	(*ResolveHolds)(nil),                 // 40: pomona.state.v1.ResolveHolds
+	(*HoldResolution)(nil),               // 41: pomona.state.v1.HoldResolution
+	(*GetSettlements)(nil),               // 42: pomona.state.v1.GetSettlements
+	(*Settlement)(nil),                   // 43: pomona.state.v1.Settlement
+	(*GetCommittedRound)(nil),            // 44: pomona.state.v1.GetCommittedRound
+	(*SetSaltKey)(nil),                   // 45: pomona.state.v1.SetSaltKey
+	(*ListUnrestrictedRecords)(nil),      // 46: pomona.state.v1.ListUnrestrictedRecords
+	(*GetDecisionStatistics)(nil),        // 47: pomona.state.v1.GetDecisionStatistics
+	(*DecisionStatistics)(nil),           // 48: pomona.state.v1.DecisionStatistics
+	(*DecisionGroupRecord)(nil),          // 49: pomona.state.v1.DecisionGroupRecord
+	(*TransactionRecord)(nil),            // 50: pomona.state.v1.TransactionRecord
+	(*QueuedDecisionRecord)(nil),         // 51: pomona.state.v1.QueuedDecisionRecord
+	(*LeaseRecord)(nil),                  // 52: pomona.state.v1.LeaseRecord
+	(*StagedBlobRecord)(nil),             // 53: pomona.state.v1.StagedBlobRecord
+	(*StudyRecord)(nil),                  // 54: pomona.state.v1.StudyRecord
+	(*ModelRecord)(nil),                  // 55: pomona.state.v1.ModelRecord
+	(*SaltRecord)(nil),                   // 56: pomona.state.v1.SaltRecord
+	(*TransactionAccessRecord)(nil),      // 57: pomona.state.v1.TransactionAccessRecord
+	(*ReadChunk)(nil),                    // 58: pomona.state.v1.ReadChunk
+	(*SealHistory)(nil),                  // 59: pomona.state.v1.SealHistory
+	(*DropHistory)(nil),                  // 60: pomona.state.v1.DropHistory
+	(*UpdateGrant)(nil),                  // 61: pomona.state.v1.UpdateGrant
+	(*CloseGrant)(nil),                   // 62: pomona.state.v1.CloseGrant
+	(*RecordProjectChanges)(nil),         // 63: pomona.state.v1.RecordProjectChanges
+	(*v1.GetStudyRequest)(nil),           // 64: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 65: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 66: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 67: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 68: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 69: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 70: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 71: pomona.state.v1.ListAccessRecords
+	(*v1.ListPoliciesRequest)(nil),       // 72: pomona.v1.ListPoliciesRequest
+	(*ReadHistory)(nil),                  // 73: pomona.state.v1.ReadHistory
+	(*DeriveSalts)(nil),                  // 74: pomona.state.v1.DeriveSalts
+	(*ListOpenStudies)(nil),              // 75: pomona.state.v1.ListOpenStudies
+	(*v1.Error)(nil),                     // 76: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 77: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 78: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 79: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 80: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 81: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 82: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 83: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 84: pomona.v1.ListAuditRecordsResponse
+	(*v1.ListAccessRecordsResponse)(nil), // 85: pomona.v1.ListAccessRecordsResponse
+	(*HistoryPage)(nil),                  // 86: pomona.state.v1.HistoryPage
+	(*SealedLookup)(nil),                 // 87: pomona.state.v1.SealedLookup
+	(*DroppedStudy)(nil),                 // 88: pomona.state.v1.DroppedStudy
+	(*GrantResult)(nil),                  // 89: pomona.state.v1.GrantResult
+	(*v1.AttemptID)(nil),                 // 90: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 91: pomona.v1.TransactionID
+	(*Exhaustion)(nil),                   // 92: pomona.state.v1.Exhaustion
+	(*v1.SurvivorCertificate)(nil),       // 93: pomona.v1.SurvivorCertificate
+	(*v1.Policy)(nil),                    // 94: pomona.v1.Policy
+	(v1.LeaseMode)(0),                    // 95: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 96: pomona.v1.StudyState
+	(*StudyGrant)(nil),                   // 97: pomona.state.v1.StudyGrant
+	(*v1.Evaluation)(nil),                // 98: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 99: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 100: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 101: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 102: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 103: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 104: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	9,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
 	11,  // 1: pomona.state.v1.DecisionCommand.stage_chunk:type_name -> pomona.state.v1.StageChunk
 	15,  // 2: pomona.state.v1.DecisionCommand.open_transaction:type_name -> pomona.state.v1.OpenTransaction
-	22,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
-	23,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
-	24,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
-	29,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
-	30,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
-	32,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
-	37,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
-	34,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
-	38,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
-	35,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
-	36,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
-	44,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
-	26,  // 15: pomona.state.v1.DecisionCommand.require_manifest:type_name -> pomona.state.v1.RequireManifest
-	27,  // 16: pomona.state.v1.DecisionCommand.require_policies:type_name -> pomona.state.v1.RequirePolicies
-	16,  // 17: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
-	20,  // 18: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
+	23,  // 3: pomona.state.v1.DecisionCommand.open_attempt:type_name -> pomona.state.v1.OpenAttempt
+	24,  // 4: pomona.state.v1.DecisionCommand.admit:type_name -> pomona.state.v1.Admit
+	25,  // 5: pomona.state.v1.DecisionCommand.commit:type_name -> pomona.state.v1.Commit
+	30,  // 6: pomona.state.v1.DecisionCommand.abort:type_name -> pomona.state.v1.Abort
+	31,  // 7: pomona.state.v1.DecisionCommand.confirm_settlement:type_name -> pomona.state.v1.ConfirmSettlement
+	33,  // 8: pomona.state.v1.DecisionCommand.renew_lease:type_name -> pomona.state.v1.RenewLease
+	38,  // 9: pomona.state.v1.DecisionCommand.create_study:type_name -> pomona.state.v1.CreateStudy
+	35,  // 10: pomona.state.v1.DecisionCommand.set_study_state:type_name -> pomona.state.v1.SetStudyState
+	39,  // 11: pomona.state.v1.DecisionCommand.release_model:type_name -> pomona.state.v1.ReleaseModel
+	36,  // 12: pomona.state.v1.DecisionCommand.fail_round:type_name -> pomona.state.v1.FailRound
+	37,  // 13: pomona.state.v1.DecisionCommand.pin_model:type_name -> pomona.state.v1.PinModel
+	45,  // 14: pomona.state.v1.DecisionCommand.set_salt_key:type_name -> pomona.state.v1.SetSaltKey
+	27,  // 15: pomona.state.v1.DecisionCommand.require_manifest:type_name -> pomona.state.v1.RequireManifest
+	28,  // 16: pomona.state.v1.DecisionCommand.require_policies:type_name -> pomona.state.v1.RequirePolicies
+	17,  // 17: pomona.state.v1.DecisionCommand.grant_sequences:type_name -> pomona.state.v1.GrantSequences
+	21,  // 18: pomona.state.v1.DecisionCommand.report_presumptions:type_name -> pomona.state.v1.ReportPresumptions
 	12,  // 19: pomona.state.v1.DecisionCommand.restore_chunk:type_name -> pomona.state.v1.RestoreChunk
 	13,  // 20: pomona.state.v1.DecisionCommand.restore_group:type_name -> pomona.state.v1.RestoreGroup
-	58,  // 21: pomona.state.v1.DecisionCommand.seal_history:type_name -> pomona.state.v1.SealHistory
-	59,  // 22: pomona.state.v1.DecisionCommand.drop_history:type_name -> pomona.state.v1.DropHistory
-	60,  // 23: pomona.state.v1.DecisionCommand.update_grant:type_name -> pomona.state.v1.UpdateGrant
-	61,  // 24: pomona.state.v1.DecisionCommand.close_grant:type_name -> pomona.state.v1.CloseGrant
-	62,  // 25: pomona.state.v1.DecisionCommand.record_project_changes:type_name -> pomona.state.v1.RecordProjectChanges
+	59,  // 21: pomona.state.v1.DecisionCommand.seal_history:type_name -> pomona.state.v1.SealHistory
+	60,  // 22: pomona.state.v1.DecisionCommand.drop_history:type_name -> pomona.state.v1.DropHistory
+	61,  // 23: pomona.state.v1.DecisionCommand.update_grant:type_name -> pomona.state.v1.UpdateGrant
+	62,  // 24: pomona.state.v1.DecisionCommand.close_grant:type_name -> pomona.state.v1.CloseGrant
+	63,  // 25: pomona.state.v1.DecisionCommand.record_project_changes:type_name -> pomona.state.v1.RecordProjectChanges
 	11,  // 26: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
 	6,   // 27: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	39,  // 28: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	41,  // 29: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	63,  // 30: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	64,  // 31: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	65,  // 32: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	66,  // 33: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	67,  // 34: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	43,  // 35: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	46,  // 36: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	68,  // 37: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	69,  // 38: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	70,  // 39: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	45,  // 40: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	71,  // 41: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
-	57,  // 42: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	72,  // 43: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
-	73,  // 44: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
-	74,  // 45: pomona.state.v1.DecisionQuery.list_open_studies:type_name -> pomona.state.v1.ListOpenStudies
+	40,  // 28: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	42,  // 29: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	64,  // 30: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	65,  // 31: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	66,  // 32: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	67,  // 33: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	68,  // 34: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	44,  // 35: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	47,  // 36: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	69,  // 37: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	70,  // 38: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	71,  // 39: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	46,  // 40: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	72,  // 41: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
+	58,  // 42: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	73,  // 43: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
+	74,  // 44: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
+	75,  // 45: pomona.state.v1.DecisionQuery.list_open_studies:type_name -> pomona.state.v1.ListOpenStudies
 	4,   // 46: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
-	75,  // 47: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	76,  // 48: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	76,  // 47: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	77,  // 48: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
 	7,   // 49: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	77,  // 50: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	78,  // 51: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	40,  // 52: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	42,  // 53: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	79,  // 54: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	80,  // 55: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	81,  // 56: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	82,  // 57: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	47,  // 58: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	83,  // 59: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	84,  // 60: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	27,  // 61: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
-	17,  // 62: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	78,  // 50: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	79,  // 51: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	41,  // 52: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	43,  // 53: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	80,  // 54: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	81,  // 55: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	82,  // 56: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	83,  // 57: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	48,  // 58: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	84,  // 59: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	85,  // 60: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	28,  // 61: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
+	18,  // 62: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
 	10,  // 63: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
 	10,  // 64: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
 	10,  // 65: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
 	10,  // 66: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	85,  // 67: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
-	86,  // 68: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
-	87,  // 69: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
-	88,  // 70: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
-	89,  // 71: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	90,  // 72: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	86,  // 67: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
+	87,  // 68: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
+	88,  // 69: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
+	89,  // 70: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
+	90,  // 71: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	91,  // 72: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
 	8,   // 73: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
 	8,   // 74: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
 	10,  // 75: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
 	0,   // 76: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
 	11,  // 77: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
 	14,  // 78: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
-	54,  // 79: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
+	55,  // 79: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
 	10,  // 80: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
-	90,  // 81: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	18,  // 82: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	19,  // 83: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	8,   // 84: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	90,  // 85: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	19,  // 86: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	21,  // 87: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	6,   // 88: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 89: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	19,  // 90: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	91,  // 91: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
-	6,   // 92: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	10,  // 93: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	25,  // 94: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	8,   // 95: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	19,  // 96: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	92,  // 97: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	10,  // 98: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	10,  // 99: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	28,  // 100: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	10,  // 101: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	93,  // 102: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
-	10,  // 103: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	6,   // 104: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	31,  // 105: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	33,  // 106: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	94,  // 107: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	95,  // 108: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	89,  // 109: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 110: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	96,  // 111: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
-	89,  // 112: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 113: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	10,  // 114: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	97,  // 115: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	98,  // 116: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	10,  // 117: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
-	99,  // 118: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	10,  // 119: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
-	1,   // 120: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	31,  // 121: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	100, // 122: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	101, // 123: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	68,  // 124: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	31,  // 125: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	55,  // 126: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	76,  // 127: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	7,   // 128: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	102, // 129: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	10,  // 130: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	37,  // 131: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	95,  // 132: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	25,  // 133: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	54,  // 134: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 135: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	99,  // 136: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	103, // 137: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	10,  // 138: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	10,  // 139: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	10,  // 140: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
-	10,  // 141: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
-	10,  // 142: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	143, // [143:143] is the sub-list for method output_type
-	143, // [143:143] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	91,  // 81: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	19,  // 82: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	20,  // 83: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	16,  // 84: pomona.state.v1.OpenTransaction.granted:type_name -> pomona.state.v1.GrantedOpening
+	24,  // 85: pomona.state.v1.GrantedOpening.admit:type_name -> pomona.state.v1.Admit
+	8,   // 86: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	91,  // 87: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	20,  // 88: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	22,  // 89: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	6,   // 90: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 91: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	20,  // 92: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	92,  // 93: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
+	6,   // 94: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	10,  // 95: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	26,  // 96: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	8,   // 97: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	20,  // 98: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	93,  // 99: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10,  // 100: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	10,  // 101: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	29,  // 102: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	10,  // 103: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	94,  // 104: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	10,  // 105: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	6,   // 106: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	32,  // 107: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	34,  // 108: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	95,  // 109: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	96,  // 110: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	90,  // 111: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 112: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	97,  // 113: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
+	90,  // 114: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 115: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	10,  // 116: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	98,  // 117: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	99,  // 118: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	10,  // 119: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
+	100, // 120: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	10,  // 121: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
+	1,   // 122: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	32,  // 123: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	101, // 124: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	102, // 125: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	69,  // 126: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	32,  // 127: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	56,  // 128: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	77,  // 129: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 130: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	103, // 131: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 132: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	38,  // 133: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	96,  // 134: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	26,  // 135: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	55,  // 136: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 137: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	100, // 138: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	104, // 139: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 140: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 141: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 142: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
+	10,  // 143: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
+	10,  // 144: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	145, // [145:145] is the sub-list for method output_type
+	145, // [145:145] is the sub-list for method input_type
+	145, // [145:145] is the sub-list for extension type_name
+	145, // [145:145] is the sub-list for extension extendee
+	0,   // [0:145] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -6338,14 +6423,14 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*Subject_Attempt)(nil),
 		(*Subject_Transaction)(nil),
 	}
-	file_pomona_state_v1_decision_proto_msgTypes[32].OneofWrappers = []any{}
+	file_pomona_state_v1_decision_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_decision_proto_rawDesc), len(file_pomona_state_v1_decision_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,6 +100,7 @@ type ShardCommand struct {
 	//	*ShardCommand_RestoreShard
 	//	*ShardCommand_CorrectPriorSpend
 	//	*ShardCommand_MigratePriorSpend
+	//	*ShardCommand_ReserveBatch
 	Operation     isShardCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -241,6 +242,15 @@ func (x *ShardCommand) GetMigratePriorSpend() *MigratePriorSpend {
 	return nil
 }
 
+func (x *ShardCommand) GetReserveBatch() *ReserveBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_ReserveBatch); ok {
+			return x.ReserveBatch
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Operation interface {
 	isShardCommand_Operation()
 }
@@ -289,6 +299,10 @@ type ShardCommand_MigratePriorSpend struct {
 	MigratePriorSpend *MigratePriorSpend `protobuf:"bytes,54,opt,name=migrate_prior_spend,json=migratePriorSpend,proto3,oneof"`
 }
 
+type ShardCommand_ReserveBatch struct {
+	ReserveBatch *ReserveBatch `protobuf:"bytes,60,opt,name=reserve_batch,json=reserveBatch,proto3,oneof"`
+}
+
 func (*ShardCommand_Enroll) isShardCommand_Operation() {}
 
 func (*ShardCommand_WithdrawConsent) isShardCommand_Operation() {}
@@ -310,6 +324,8 @@ func (*ShardCommand_RestoreShard) isShardCommand_Operation() {}
 func (*ShardCommand_CorrectPriorSpend) isShardCommand_Operation() {}
 
 func (*ShardCommand_MigratePriorSpend) isShardCommand_Operation() {}
+
+func (*ShardCommand_ReserveBatch) isShardCommand_Operation() {}
 
 type ShardQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -631,8 +647,11 @@ type ShardResult struct {
 	// For a Reserve with counts_exhausted: the patients whom it would also have denied
 	// without any other hold. Withdrawn patients do not count.
 	ExhaustedCount uint64 `protobuf:"varint,90,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For ReserveBatch, in order of position. Every other transaction holds all of
+	// its patients.
+	BatchExceptions []*BatchException `protobuf:"bytes,60,rep,name=batch_exceptions,json=batchExceptions,proto3" json:"batch_exceptions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardResult) Reset() {
@@ -831,6 +850,13 @@ func (x *ShardResult) GetExhaustedCount() uint64 {
 		return x.ExhaustedCount
 	}
 	return 0
+}
+
+func (x *ShardResult) GetBatchExceptions() []*BatchException {
+	if x != nil {
+		return x.BatchExceptions
+	}
+	return nil
 }
 
 type Enroll struct {
@@ -1399,6 +1425,156 @@ func (x *Reserve) GetExhaustedCount() uint64 {
 	return 0
 }
 
+// ReserveBatch has the effect of one speculative Reserve for each position of its
+// columns, in order. The columns have equal lengths.
+type ReserveBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fields that the transactions share, such as cost_units.
+	Terms          *Reserve `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	DecisionGroups []uint32 `protobuf:"varint,2,rep,packed,name=decision_groups,json=decisionGroups,proto3" json:"decision_groups,omitempty"`
+	Sequences      []uint64 `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// 20 bytes each, concatenated.
+	TransactionDigests []byte   `protobuf:"bytes,4,opt,name=transaction_digests,json=transactionDigests,proto3" json:"transaction_digests,omitempty"`
+	PatientSetSizes    []uint32 `protobuf:"varint,5,rep,packed,name=patient_set_sizes,json=patientSetSizes,proto3" json:"patient_set_sizes,omitempty"`
+	// Concatenated.
+	PatientSets   []byte `protobuf:"bytes,6,opt,name=patient_sets,json=patientSets,proto3" json:"patient_sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveBatch) Reset() {
+	*x = ReserveBatch{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveBatch) ProtoMessage() {}
+
+func (x *ReserveBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveBatch.ProtoReflect.Descriptor instead.
+func (*ReserveBatch) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReserveBatch) GetTerms() *Reserve {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *ReserveBatch) GetDecisionGroups() []uint32 {
+	if x != nil {
+		return x.DecisionGroups
+	}
+	return nil
+}
+
+func (x *ReserveBatch) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *ReserveBatch) GetTransactionDigests() []byte {
+	if x != nil {
+		return x.TransactionDigests
+	}
+	return nil
+}
+
+func (x *ReserveBatch) GetPatientSetSizes() []uint32 {
+	if x != nil {
+		return x.PatientSetSizes
+	}
+	return nil
+}
+
+func (x *ReserveBatch) GetPatientSets() []byte {
+	if x != nil {
+		return x.PatientSets
+	}
+	return nil
+}
+
+// BatchException is the result of one Reserve of a ReserveBatch.
+type BatchException struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Position           uint32                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Error              *v1.Error              `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	AdmittedPatientSet []byte                 `protobuf:"bytes,3,opt,name=admitted_patient_set,json=admittedPatientSet,proto3" json:"admitted_patient_set,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *BatchException) Reset() {
+	*x = BatchException{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchException) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchException) ProtoMessage() {}
+
+func (x *BatchException) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchException.ProtoReflect.Descriptor instead.
+func (*BatchException) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BatchException) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *BatchException) GetError() *v1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *BatchException) GetAdmittedPatientSet() []byte {
+	if x != nil {
+		return x.AdmittedPatientSet
+	}
+	return nil
+}
+
 // Settle delivers part of a decision group's queue for this shard. Decisions
 // before the shard's cursor are skipped; if first_position is past the cursor,
 // nothing is applied. The result has the cursor in both cases.
@@ -1415,7 +1591,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1603,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1616,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settle) GetDecisionGroup() uint32 {
@@ -1488,7 +1664,7 @@ type ShardDecision struct {
 
 func (x *ShardDecision) Reset() {
 	*x = ShardDecision{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1676,7 @@ func (x *ShardDecision) String() string {
 func (*ShardDecision) ProtoMessage() {}
 
 func (x *ShardDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1689,7 @@ func (x *ShardDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDecision.ProtoReflect.Descriptor instead.
 func (*ShardDecision) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardDecision) GetSequence() uint64 {
@@ -1554,7 +1730,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1742,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1755,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resolve) GetHospital() string {
@@ -1607,7 +1783,7 @@ type GetBalance struct {
 
 func (x *GetBalance) Reset() {
 	*x = GetBalance{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1795,7 @@ func (x *GetBalance) String() string {
 func (*GetBalance) ProtoMessage() {}
 
 func (x *GetBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1808,7 @@ func (x *GetBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalance.ProtoReflect.Descriptor instead.
 func (*GetBalance) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBalance) GetHospital() string {
@@ -1690,7 +1866,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1878,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1891,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Balance) GetPatientIndex() uint32 {
@@ -1842,7 +2018,7 @@ type GetStudySpends struct {
 
 func (x *GetStudySpends) Reset() {
 	*x = GetStudySpends{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2030,7 @@ func (x *GetStudySpends) String() string {
 func (*GetStudySpends) ProtoMessage() {}
 
 func (x *GetStudySpends) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2043,7 @@ func (x *GetStudySpends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudySpends.ProtoReflect.Descriptor instead.
 func (*GetStudySpends) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStudySpends) GetPatientIndex() uint32 {
@@ -1896,7 +2072,7 @@ type PatientHold struct {
 
 func (x *PatientHold) Reset() {
 	*x = PatientHold{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2084,7 @@ func (x *PatientHold) String() string {
 func (*PatientHold) ProtoMessage() {}
 
 func (x *PatientHold) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2097,7 @@ func (x *PatientHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatientHold.ProtoReflect.Descriptor instead.
 func (*PatientHold) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PatientHold) GetId() *HoldID {
@@ -1953,7 +2129,7 @@ type GetShardStatistics struct {
 
 func (x *GetShardStatistics) Reset() {
 	*x = GetShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2141,7 @@ func (x *GetShardStatistics) String() string {
 func (*GetShardStatistics) ProtoMessage() {}
 
 func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2154,7 @@ func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardStatistics.ProtoReflect.Descriptor instead.
 func (*GetShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 type ShardStatistics struct {
@@ -1991,7 +2167,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2179,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2192,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatistics) GetPatientCount() uint64 {
@@ -2059,7 +2235,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2247,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2260,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardRecord) GetFormatVersion() uint32 {
@@ -2168,7 +2344,7 @@ type RecentEnrollment struct {
 
 func (x *RecentEnrollment) Reset() {
 	*x = RecentEnrollment{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2356,7 @@ func (x *RecentEnrollment) String() string {
 func (*RecentEnrollment) ProtoMessage() {}
 
 func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2369,7 @@ func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentEnrollment.ProtoReflect.Descriptor instead.
 func (*RecentEnrollment) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecentEnrollment) GetRequestId() uint64 {
@@ -2231,7 +2407,7 @@ type DecisionCursorRecord struct {
 
 func (x *DecisionCursorRecord) Reset() {
 	*x = DecisionCursorRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2419,7 @@ func (x *DecisionCursorRecord) String() string {
 func (*DecisionCursorRecord) ProtoMessage() {}
 
 func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2432,7 @@ func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionCursorRecord.ProtoReflect.Descriptor instead.
 func (*DecisionCursorRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DecisionCursorRecord) GetDecisionGroup() uint32 {
@@ -2297,7 +2473,7 @@ type HospitalRecord struct {
 
 func (x *HospitalRecord) Reset() {
 	*x = HospitalRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2485,7 @@ func (x *HospitalRecord) String() string {
 func (*HospitalRecord) ProtoMessage() {}
 
 func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2498,7 @@ func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HospitalRecord.ProtoReflect.Descriptor instead.
 func (*HospitalRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HospitalRecord) GetHospital() string {
@@ -2358,7 +2534,7 @@ type ChargingStudyRecord struct {
 
 func (x *ChargingStudyRecord) Reset() {
 	*x = ChargingStudyRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2546,7 @@ func (x *ChargingStudyRecord) String() string {
 func (*ChargingStudyRecord) ProtoMessage() {}
 
 func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2559,7 @@ func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargingStudyRecord.ProtoReflect.Descriptor instead.
 func (*ChargingStudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChargingStudyRecord) GetStudy() string {
@@ -2443,7 +2619,7 @@ type DeltaChargeRecord struct {
 
 func (x *DeltaChargeRecord) Reset() {
 	*x = DeltaChargeRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2631,7 @@ func (x *DeltaChargeRecord) String() string {
 func (*DeltaChargeRecord) ProtoMessage() {}
 
 func (x *DeltaChargeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2644,7 @@ func (x *DeltaChargeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaChargeRecord.ProtoReflect.Descriptor instead.
 func (*DeltaChargeRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeltaChargeRecord) GetCostUnits() []uint64 {
@@ -2502,7 +2678,7 @@ type ChargePageRecord struct {
 
 func (x *ChargePageRecord) Reset() {
 	*x = ChargePageRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2690,7 @@ func (x *ChargePageRecord) String() string {
 func (*ChargePageRecord) ProtoMessage() {}
 
 func (x *ChargePageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2703,7 @@ func (x *ChargePageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargePageRecord.ProtoReflect.Descriptor instead.
 func (*ChargePageRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChargePageRecord) GetRounds() []*DeltaChargeRecord {
@@ -2549,7 +2725,7 @@ type RecentChargeRecord struct {
 
 func (x *RecentChargeRecord) Reset() {
 	*x = RecentChargeRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2737,7 @@ func (x *RecentChargeRecord) String() string {
 func (*RecentChargeRecord) ProtoMessage() {}
 
 func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2750,7 @@ func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChargeRecord.ProtoReflect.Descriptor instead.
 func (*RecentChargeRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecentChargeRecord) GetCostUnits() []uint64 {
@@ -2616,7 +2792,7 @@ type PriorSpendRecord struct {
 
 func (x *PriorSpendRecord) Reset() {
 	*x = PriorSpendRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2804,7 @@ func (x *PriorSpendRecord) String() string {
 func (*PriorSpendRecord) ProtoMessage() {}
 
 func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2817,7 @@ func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendRecord.ProtoReflect.Descriptor instead.
 func (*PriorSpendRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PriorSpendRecord) GetSpendEntries() *SpendEntrySet {
@@ -2716,7 +2892,7 @@ type SpendEntrySet struct {
 
 func (x *SpendEntrySet) Reset() {
 	*x = SpendEntrySet{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2904,7 @@ func (x *SpendEntrySet) String() string {
 func (*SpendEntrySet) ProtoMessage() {}
 
 func (x *SpendEntrySet) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2917,7 @@ func (x *SpendEntrySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendEntrySet.ProtoReflect.Descriptor instead.
 func (*SpendEntrySet) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SpendEntrySet) GetEntries() []*SpendEntry {
@@ -2788,7 +2964,7 @@ type SpendEntry struct {
 
 func (x *SpendEntry) Reset() {
 	*x = SpendEntry{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2976,7 @@ func (x *SpendEntry) String() string {
 func (*SpendEntry) ProtoMessage() {}
 
 func (x *SpendEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2989,7 @@ func (x *SpendEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendEntry.ProtoReflect.Descriptor instead.
 func (*SpendEntry) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SpendEntry) GetOrigin() SpendOrigin {
@@ -2885,7 +3061,7 @@ type SpendValue struct {
 
 func (x *SpendValue) Reset() {
 	*x = SpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3073,7 @@ func (x *SpendValue) String() string {
 func (*SpendValue) ProtoMessage() {}
 
 func (x *SpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3086,7 @@ func (x *SpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendValue.ProtoReflect.Descriptor instead.
 func (*SpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SpendValue) GetUnits() uint64 {
@@ -2945,7 +3121,7 @@ type ShardPatient struct {
 
 func (x *ShardPatient) Reset() {
 	*x = ShardPatient{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3133,7 @@ func (x *ShardPatient) String() string {
 func (*ShardPatient) ProtoMessage() {}
 
 func (x *ShardPatient) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3146,7 @@ func (x *ShardPatient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPatient.ProtoReflect.Descriptor instead.
 func (*ShardPatient) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardPatient) GetTokenDigest() []byte {
@@ -3001,7 +3177,7 @@ type CorrectPriorSpend struct {
 
 func (x *CorrectPriorSpend) Reset() {
 	*x = CorrectPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3189,7 @@ func (x *CorrectPriorSpend) String() string {
 func (*CorrectPriorSpend) ProtoMessage() {}
 
 func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3202,7 @@ func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorrectPriorSpend.ProtoReflect.Descriptor instead.
 func (*CorrectPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CorrectPriorSpend) GetPatient() *ShardPatient {
@@ -3074,7 +3250,7 @@ type MigratePriorSpend struct {
 
 func (x *MigratePriorSpend) Reset() {
 	*x = MigratePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3262,7 @@ func (x *MigratePriorSpend) String() string {
 func (*MigratePriorSpend) ProtoMessage() {}
 
 func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3275,7 @@ func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigratePriorSpend.ProtoReflect.Descriptor instead.
 func (*MigratePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 type GetMigrationProgress struct {
@@ -3112,7 +3288,7 @@ type GetMigrationProgress struct {
 
 func (x *GetMigrationProgress) Reset() {
 	*x = GetMigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3300,7 @@ func (x *GetMigrationProgress) String() string {
 func (*GetMigrationProgress) ProtoMessage() {}
 
 func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3313,7 @@ func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMigrationProgress.ProtoReflect.Descriptor instead.
 func (*GetMigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetMigrationProgress) GetFirstSlot() uint32 {
@@ -3162,7 +3338,7 @@ type MigrationProgress struct {
 
 func (x *MigrationProgress) Reset() {
 	*x = MigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3350,7 @@ func (x *MigrationProgress) String() string {
 func (*MigrationProgress) ProtoMessage() {}
 
 func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3363,7 @@ func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationProgress.ProtoReflect.Descriptor instead.
 func (*MigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MigrationProgress) GetRemainingSlotCount() uint32 {
@@ -3234,7 +3410,7 @@ type TokenPriorSpend struct {
 
 func (x *TokenPriorSpend) Reset() {
 	*x = TokenPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3422,7 @@ func (x *TokenPriorSpend) String() string {
 func (*TokenPriorSpend) ProtoMessage() {}
 
 func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3435,7 @@ func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPriorSpend.ProtoReflect.Descriptor instead.
 func (*TokenPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TokenPriorSpend) GetValues() []*PriorSpendValue {
@@ -3322,7 +3498,7 @@ type PriorSpendValue struct {
 
 func (x *PriorSpendValue) Reset() {
 	*x = PriorSpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3510,7 @@ func (x *PriorSpendValue) String() string {
 func (*PriorSpendValue) ProtoMessage() {}
 
 func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3523,7 @@ func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendValue.ProtoReflect.Descriptor instead.
 func (*PriorSpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PriorSpendValue) GetHospital() string {
@@ -3404,7 +3580,7 @@ type DeclarePriorSpend struct {
 
 func (x *DeclarePriorSpend) Reset() {
 	*x = DeclarePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3592,7 @@ func (x *DeclarePriorSpend) String() string {
 func (*DeclarePriorSpend) ProtoMessage() {}
 
 func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3605,7 @@ func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePriorSpend.ProtoReflect.Descriptor instead.
 func (*DeclarePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeclarePriorSpend) GetHospital() string {
@@ -3510,7 +3686,7 @@ type OverlapSearch struct {
 
 func (x *OverlapSearch) Reset() {
 	*x = OverlapSearch{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3698,7 @@ func (x *OverlapSearch) String() string {
 func (*OverlapSearch) ProtoMessage() {}
 
 func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3711,7 @@ func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapSearch.ProtoReflect.Descriptor instead.
 func (*OverlapSearch) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OverlapSearch) GetTokenCount() uint32 {
@@ -3603,7 +3779,7 @@ type PriorSpendDeclaration struct {
 
 func (x *PriorSpendDeclaration) Reset() {
 	*x = PriorSpendDeclaration{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3791,7 @@ func (x *PriorSpendDeclaration) String() string {
 func (*PriorSpendDeclaration) ProtoMessage() {}
 
 func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3804,7 @@ func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
 func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PriorSpendDeclaration) GetHospital() string {
@@ -3669,7 +3845,7 @@ type GetPatientPolicies struct {
 
 func (x *GetPatientPolicies) Reset() {
 	*x = GetPatientPolicies{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3857,7 @@ func (x *GetPatientPolicies) String() string {
 func (*GetPatientPolicies) ProtoMessage() {}
 
 func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3870,7 @@ func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPatientPolicies.ProtoReflect.Descriptor instead.
 func (*GetPatientPolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetPatientPolicies) GetHospital() string {
@@ -3721,7 +3897,7 @@ type ListHospitalBudgets struct {
 
 func (x *ListHospitalBudgets) Reset() {
 	*x = ListHospitalBudgets{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3909,7 @@ func (x *ListHospitalBudgets) String() string {
 func (*ListHospitalBudgets) ProtoMessage() {}
 
 func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3922,7 @@ func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHospitalBudgets.ProtoReflect.Descriptor instead.
 func (*ListHospitalBudgets) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListHospitalBudgets) GetHospital() string {
@@ -3784,7 +3960,7 @@ type MergeState struct {
 
 func (x *MergeState) Reset() {
 	*x = MergeState{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3972,7 @@ func (x *MergeState) String() string {
 func (*MergeState) ProtoMessage() {}
 
 func (x *MergeState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3985,7 @@ func (x *MergeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
 func (*MergeState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MergeState) GetTokenCount() uint32 {
@@ -3886,7 +4062,7 @@ type UpdateMerge struct {
 
 func (x *UpdateMerge) Reset() {
 	*x = UpdateMerge{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4074,7 @@ func (x *UpdateMerge) String() string {
 func (*UpdateMerge) ProtoMessage() {}
 
 func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4087,7 @@ func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMerge.ProtoReflect.Descriptor instead.
 func (*UpdateMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UpdateMerge) GetTokenDigest() []byte {
@@ -3990,7 +4166,7 @@ type WithdrawPatients struct {
 
 func (x *WithdrawPatients) Reset() {
 	*x = WithdrawPatients{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4178,7 @@ func (x *WithdrawPatients) String() string {
 func (*WithdrawPatients) ProtoMessage() {}
 
 func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4191,7 @@ func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawPatients.ProtoReflect.Descriptor instead.
 func (*WithdrawPatients) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WithdrawPatients) GetHospital() string {
@@ -4043,7 +4219,7 @@ var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x1apomona/v1/priorspend.proto\"\xbf\x06\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x1apomona/v1/priorspend.proto\"\x85\a\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
@@ -4055,7 +4231,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13declare_prior_spend\x184 \x01(\v2\".pomona.state.v1.DeclarePriorSpendH\x00R\x11declarePriorSpend\x12D\n" +
 	"\rrestore_shard\x18F \x01(\v2\x1d.pomona.state.v1.RestoreShardH\x00R\frestoreShard\x12T\n" +
 	"\x13correct_prior_spend\x185 \x01(\v2\".pomona.state.v1.CorrectPriorSpendH\x00R\x11correctPriorSpend\x12T\n" +
-	"\x13migrate_prior_spend\x186 \x01(\v2\".pomona.state.v1.MigratePriorSpendH\x00R\x11migratePriorSpendB\v\n" +
+	"\x13migrate_prior_spend\x186 \x01(\v2\".pomona.state.v1.MigratePriorSpendH\x00R\x11migratePriorSpend\x12D\n" +
+	"\rreserve_batch\x18< \x01(\v2\x1d.pomona.state.v1.ReserveBatchH\x00R\freserveBatchB\v\n" +
 	"\toperation\"\xe8\b\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
@@ -4074,7 +4251,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fget_prior_spend\x182 \x01(\v2\x1d.pomona.state.v1.ShardPatientH\x00R\rgetPriorSpend\x12b\n" +
 	"\x18list_prior_spend_reviews\x183 \x01(\v2'.pomona.v1.ListPriorSpendReviewsRequestH\x00R\x15listPriorSpendReviews\x12]\n" +
 	"\x16get_migration_progress\x184 \x01(\v2%.pomona.state.v1.GetMigrationProgressH\x00R\x14getMigrationProgressB\v\n" +
-	"\toperation\"\x9a\v\n" +
+	"\toperation\"\xe6\v\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -4107,7 +4284,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"priorSpend\x12X\n" +
 	"\x13prior_spend_reviews\x188 \x01(\v2(.pomona.v1.ListPriorSpendReviewsResponseR\x11priorSpendReviews\x12Q\n" +
 	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\x12'\n" +
-	"\x0fexhausted_count\x18Z \x01(\x04R\x0eexhaustedCount\"\xe7\x02\n" +
+	"\x0fexhausted_count\x18Z \x01(\x04R\x0eexhaustedCount\x12J\n" +
+	"\x10batch_exceptions\x18< \x03(\v2\x1f.pomona.state.v1.BatchExceptionR\x0fbatchExceptions\"\xe7\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12#\n" +
@@ -4157,7 +4335,18 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\vfloor_units\x18Z \x03(\x04R\n" +
 	"floorUnits\x12)\n" +
 	"\x10counts_exhausted\x18[ \x01(\bR\x0fcountsExhausted\x12'\n" +
-	"\x0fexhausted_count\x18\\ \x01(\x04R\x0eexhaustedCount\"\xbb\x01\n" +
+	"\x0fexhausted_count\x18\\ \x01(\x04R\x0eexhaustedCount\"\x85\x02\n" +
+	"\fReserveBatch\x12.\n" +
+	"\x05terms\x18\x01 \x01(\v2\x18.pomona.state.v1.ReserveR\x05terms\x12'\n" +
+	"\x0fdecision_groups\x18\x02 \x03(\rR\x0edecisionGroups\x12\x1c\n" +
+	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12/\n" +
+	"\x13transaction_digests\x18\x04 \x01(\fR\x12transactionDigests\x12*\n" +
+	"\x11patient_set_sizes\x18\x05 \x03(\rR\x0fpatientSetSizes\x12!\n" +
+	"\fpatient_sets\x18\x06 \x01(\fR\vpatientSets\"\x86\x01\n" +
+	"\x0eBatchException\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\rR\bposition\x12&\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x120\n" +
+	"\x14admitted_patient_set\x18\x03 \x01(\fR\x12admittedPatientSet\"\xbb\x01\n" +
 	"\x06Settle\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12<\n" +
@@ -4400,7 +4589,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(SpendOrigin)(0),                         // 0: pomona.state.v1.SpendOrigin
 	(*ShardCommand)(nil),                     // 1: pomona.state.v1.ShardCommand
@@ -4413,144 +4602,150 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ListAccessRecords)(nil),                // 8: pomona.state.v1.ListAccessRecords
 	(*HoldID)(nil),                           // 9: pomona.state.v1.HoldID
 	(*Reserve)(nil),                          // 10: pomona.state.v1.Reserve
-	(*Settle)(nil),                           // 11: pomona.state.v1.Settle
-	(*ShardDecision)(nil),                    // 12: pomona.state.v1.ShardDecision
-	(*Resolve)(nil),                          // 13: pomona.state.v1.Resolve
-	(*GetBalance)(nil),                       // 14: pomona.state.v1.GetBalance
-	(*Balance)(nil),                          // 15: pomona.state.v1.Balance
-	(*GetStudySpends)(nil),                   // 16: pomona.state.v1.GetStudySpends
-	(*PatientHold)(nil),                      // 17: pomona.state.v1.PatientHold
-	(*GetShardStatistics)(nil),               // 18: pomona.state.v1.GetShardStatistics
-	(*ShardStatistics)(nil),                  // 19: pomona.state.v1.ShardStatistics
-	(*ShardRecord)(nil),                      // 20: pomona.state.v1.ShardRecord
-	(*RecentEnrollment)(nil),                 // 21: pomona.state.v1.RecentEnrollment
-	(*DecisionCursorRecord)(nil),             // 22: pomona.state.v1.DecisionCursorRecord
-	(*HospitalRecord)(nil),                   // 23: pomona.state.v1.HospitalRecord
-	(*ChargingStudyRecord)(nil),              // 24: pomona.state.v1.ChargingStudyRecord
-	(*DeltaChargeRecord)(nil),                // 25: pomona.state.v1.DeltaChargeRecord
-	(*ChargePageRecord)(nil),                 // 26: pomona.state.v1.ChargePageRecord
-	(*RecentChargeRecord)(nil),               // 27: pomona.state.v1.RecentChargeRecord
-	(*PriorSpendRecord)(nil),                 // 28: pomona.state.v1.PriorSpendRecord
-	(*SpendEntrySet)(nil),                    // 29: pomona.state.v1.SpendEntrySet
-	(*SpendEntry)(nil),                       // 30: pomona.state.v1.SpendEntry
-	(*SpendValue)(nil),                       // 31: pomona.state.v1.SpendValue
-	(*ShardPatient)(nil),                     // 32: pomona.state.v1.ShardPatient
-	(*CorrectPriorSpend)(nil),                // 33: pomona.state.v1.CorrectPriorSpend
-	(*MigratePriorSpend)(nil),                // 34: pomona.state.v1.MigratePriorSpend
-	(*GetMigrationProgress)(nil),             // 35: pomona.state.v1.GetMigrationProgress
-	(*MigrationProgress)(nil),                // 36: pomona.state.v1.MigrationProgress
-	(*TokenPriorSpend)(nil),                  // 37: pomona.state.v1.TokenPriorSpend
-	(*PriorSpendValue)(nil),                  // 38: pomona.state.v1.PriorSpendValue
-	(*DeclarePriorSpend)(nil),                // 39: pomona.state.v1.DeclarePriorSpend
-	(*OverlapSearch)(nil),                    // 40: pomona.state.v1.OverlapSearch
-	(*PriorSpendDeclaration)(nil),            // 41: pomona.state.v1.PriorSpendDeclaration
-	(*GetPatientPolicies)(nil),               // 42: pomona.state.v1.GetPatientPolicies
-	(*ListHospitalBudgets)(nil),              // 43: pomona.state.v1.ListHospitalBudgets
-	(*MergeState)(nil),                       // 44: pomona.state.v1.MergeState
-	(*UpdateMerge)(nil),                      // 45: pomona.state.v1.UpdateMerge
-	(*WithdrawPatients)(nil),                 // 46: pomona.state.v1.WithdrawPatients
-	(*RestoreShard)(nil),                     // 47: pomona.state.v1.RestoreShard
-	(*v1.ListBudgetsRequest)(nil),            // 48: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 49: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 50: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.ListPriorSpendReviewsRequest)(nil),  // 51: pomona.v1.ListPriorSpendReviewsRequest
-	(*v1.Error)(nil),                         // 52: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 53: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 54: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 55: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 56: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 57: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 58: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 59: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 60: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.PersonPriorSpend)(nil),              // 61: pomona.v1.PersonPriorSpend
-	(*v1.ListPriorSpendReviewsResponse)(nil), // 62: pomona.v1.ListPriorSpendReviewsResponse
-	(*v1.Policy)(nil),                        // 63: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 64: pomona.v1.Statement
+	(*ReserveBatch)(nil),                     // 11: pomona.state.v1.ReserveBatch
+	(*BatchException)(nil),                   // 12: pomona.state.v1.BatchException
+	(*Settle)(nil),                           // 13: pomona.state.v1.Settle
+	(*ShardDecision)(nil),                    // 14: pomona.state.v1.ShardDecision
+	(*Resolve)(nil),                          // 15: pomona.state.v1.Resolve
+	(*GetBalance)(nil),                       // 16: pomona.state.v1.GetBalance
+	(*Balance)(nil),                          // 17: pomona.state.v1.Balance
+	(*GetStudySpends)(nil),                   // 18: pomona.state.v1.GetStudySpends
+	(*PatientHold)(nil),                      // 19: pomona.state.v1.PatientHold
+	(*GetShardStatistics)(nil),               // 20: pomona.state.v1.GetShardStatistics
+	(*ShardStatistics)(nil),                  // 21: pomona.state.v1.ShardStatistics
+	(*ShardRecord)(nil),                      // 22: pomona.state.v1.ShardRecord
+	(*RecentEnrollment)(nil),                 // 23: pomona.state.v1.RecentEnrollment
+	(*DecisionCursorRecord)(nil),             // 24: pomona.state.v1.DecisionCursorRecord
+	(*HospitalRecord)(nil),                   // 25: pomona.state.v1.HospitalRecord
+	(*ChargingStudyRecord)(nil),              // 26: pomona.state.v1.ChargingStudyRecord
+	(*DeltaChargeRecord)(nil),                // 27: pomona.state.v1.DeltaChargeRecord
+	(*ChargePageRecord)(nil),                 // 28: pomona.state.v1.ChargePageRecord
+	(*RecentChargeRecord)(nil),               // 29: pomona.state.v1.RecentChargeRecord
+	(*PriorSpendRecord)(nil),                 // 30: pomona.state.v1.PriorSpendRecord
+	(*SpendEntrySet)(nil),                    // 31: pomona.state.v1.SpendEntrySet
+	(*SpendEntry)(nil),                       // 32: pomona.state.v1.SpendEntry
+	(*SpendValue)(nil),                       // 33: pomona.state.v1.SpendValue
+	(*ShardPatient)(nil),                     // 34: pomona.state.v1.ShardPatient
+	(*CorrectPriorSpend)(nil),                // 35: pomona.state.v1.CorrectPriorSpend
+	(*MigratePriorSpend)(nil),                // 36: pomona.state.v1.MigratePriorSpend
+	(*GetMigrationProgress)(nil),             // 37: pomona.state.v1.GetMigrationProgress
+	(*MigrationProgress)(nil),                // 38: pomona.state.v1.MigrationProgress
+	(*TokenPriorSpend)(nil),                  // 39: pomona.state.v1.TokenPriorSpend
+	(*PriorSpendValue)(nil),                  // 40: pomona.state.v1.PriorSpendValue
+	(*DeclarePriorSpend)(nil),                // 41: pomona.state.v1.DeclarePriorSpend
+	(*OverlapSearch)(nil),                    // 42: pomona.state.v1.OverlapSearch
+	(*PriorSpendDeclaration)(nil),            // 43: pomona.state.v1.PriorSpendDeclaration
+	(*GetPatientPolicies)(nil),               // 44: pomona.state.v1.GetPatientPolicies
+	(*ListHospitalBudgets)(nil),              // 45: pomona.state.v1.ListHospitalBudgets
+	(*MergeState)(nil),                       // 46: pomona.state.v1.MergeState
+	(*UpdateMerge)(nil),                      // 47: pomona.state.v1.UpdateMerge
+	(*WithdrawPatients)(nil),                 // 48: pomona.state.v1.WithdrawPatients
+	(*RestoreShard)(nil),                     // 49: pomona.state.v1.RestoreShard
+	(*v1.ListBudgetsRequest)(nil),            // 50: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 51: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 52: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.ListPriorSpendReviewsRequest)(nil),  // 53: pomona.v1.ListPriorSpendReviewsRequest
+	(*v1.Error)(nil),                         // 54: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 55: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 56: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 57: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 58: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 59: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 60: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 61: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 62: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.PersonPriorSpend)(nil),              // 63: pomona.v1.PersonPriorSpend
+	(*v1.ListPriorSpendReviewsResponse)(nil), // 64: pomona.v1.ListPriorSpendReviewsResponse
+	(*v1.Policy)(nil),                        // 65: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 66: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	4,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
 	5,  // 1: pomona.state.v1.ShardCommand.withdraw_consent:type_name -> pomona.state.v1.WithdrawConsent
 	10, // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
-	11, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
+	13, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
 	7,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
-	45, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
-	46, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
-	39, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
-	47, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
-	33, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
-	34, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
-	13, // 11: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	14, // 12: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	48, // 13: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	42, // 14: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	43, // 15: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	49, // 16: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	18, // 17: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	50, // 18: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	8,  // 19: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	9,  // 20: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	16, // 21: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	32, // 22: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
-	51, // 23: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
-	35, // 24: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
-	52, // 25: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	53, // 26: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	54, // 27: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	15, // 28: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	55, // 29: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	56, // 30: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	19, // 31: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	57, // 32: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	58, // 33: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	59, // 34: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	60, // 35: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	61, // 36: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
-	62, // 37: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
-	36, // 38: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
-	63, // 39: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	6,  // 40: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	6,  // 41: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	6,  // 42: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	32, // 43: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
-	9,  // 44: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	12, // 45: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	63, // 46: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	17, // 47: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	64, // 48: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	24, // 49: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	44, // 50: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	37, // 51: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	29, // 52: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	40, // 53: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	24, // 54: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	9,  // 55: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	63, // 56: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	21, // 57: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	25, // 58: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	29, // 59: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	41, // 60: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	37, // 61: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	40, // 62: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	38, // 63: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
-	44, // 64: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	30, // 65: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
-	0,  // 66: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
-	31, // 67: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
-	32, // 68: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
-	6,  // 69: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
-	38, // 70: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	37, // 71: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	44, // 72: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	6,  // 73: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	40, // 74: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	29, // 75: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
-	6,  // 76: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	47, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
+	48, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
+	41, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
+	49, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
+	35, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
+	36, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
+	11, // 11: pomona.state.v1.ShardCommand.reserve_batch:type_name -> pomona.state.v1.ReserveBatch
+	15, // 12: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	16, // 13: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	50, // 14: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	44, // 15: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	45, // 16: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	51, // 17: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	20, // 18: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	52, // 19: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	8,  // 20: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	9,  // 21: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	18, // 22: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	34, // 23: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
+	53, // 24: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
+	37, // 25: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
+	54, // 26: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	55, // 27: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	56, // 28: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	17, // 29: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	57, // 30: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	58, // 31: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	21, // 32: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	59, // 33: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	60, // 34: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	61, // 35: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	62, // 36: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	63, // 37: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
+	64, // 38: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
+	38, // 39: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
+	12, // 40: pomona.state.v1.ShardResult.batch_exceptions:type_name -> pomona.state.v1.BatchException
+	65, // 41: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	6,  // 42: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	6,  // 43: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	6,  // 44: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	34, // 45: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
+	9,  // 46: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	10, // 47: pomona.state.v1.ReserveBatch.terms:type_name -> pomona.state.v1.Reserve
+	54, // 48: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
+	14, // 49: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	65, // 50: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	19, // 51: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	66, // 52: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	26, // 53: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	46, // 54: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	39, // 55: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	31, // 56: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	42, // 57: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	26, // 58: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	9,  // 59: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	65, // 60: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	23, // 61: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	27, // 62: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	31, // 63: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	43, // 64: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	39, // 65: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	42, // 66: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	40, // 67: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	46, // 68: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	32, // 69: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
+	0,  // 70: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
+	33, // 71: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
+	34, // 72: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
+	6,  // 73: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	40, // 74: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	39, // 75: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	46, // 76: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	6,  // 77: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	42, // 78: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	31, // 79: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
+	6,  // 80: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -4571,6 +4766,7 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardCommand_RestoreShard)(nil),
 		(*ShardCommand_CorrectPriorSpend)(nil),
 		(*ShardCommand_MigratePriorSpend)(nil),
+		(*ShardCommand_ReserveBatch)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShardQuery_Resolve)(nil),
@@ -4595,7 +4791,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,33 +44,42 @@ func makeHoldKey(decisionGroup uint32, sequence uint64) uint64 {
 // reserveBudget holds the cost on each named patient whose budget covers it, and
 // returns those patients.
 func (shard *Shard) reserveBudget(command *statev1.Reserve) *statev1.ShardResult {
+	held, result := shard.addHold(command)
+	if held != nil {
+		result = held.describeAdmitted()
+	}
+	return result
+}
+
+// addHold returns the command's hold, which may exist already, or else the result of a command that changed nothing.
+func (shard *Shard) addHold(command *statev1.Reserve) (*hold, *statev1.ShardResult) {
 	decisionGroup, sequence := command.Id.GetDecisionGroup(), command.Id.GetSequence()
 	if decisionGroup >= MaxDecisionGroupCount || sequence > maxSequence {
-		return reject(apierror.InvalidArgument, "decision_group %d or sequence %d is out of range", decisionGroup, sequence)
+		return nil, reject(apierror.InvalidArgument, "decision_group %d or sequence %d is out of range", decisionGroup, sequence)
 	}
 	key := makeHoldKey(decisionGroup, sequence)
 	if existing := shard.holds.Get(key); existing != nil {
-		return existing.describeAdmitted()
+		return existing, nil
 	}
 	// No decision will ever arrive for a hold that is taken after its decision.
 	if shard.getCursor(decisionGroup).isDecided(sequence) {
-		return reject(apierror.Stale, "transaction %d of decision group %d is already decided", sequence, decisionGroup)
+		return nil, reject(apierror.Stale, "transaction %d of decision group %d is already decided", sequence, decisionGroup)
 	}
 	buffer := namedSetBuffers.Get().(*[]byte)
 	defer namedSetBuffers.Put(buffer)
 	named, result := shard.decodeNamedSet(command, buffer)
 	if result != nil {
-		return result
+		return nil, result
 	}
 	if !named.IsWithinShard(shard.id) || !named.IsEmpty() && int(patient.GetSlot(named.GetMaximum())) >= len(shard.remainingUnits) {
 		unknown := named.Unpack()
 		firstIndex := uint64(patient.MakeIndex(shard.id, 0))
 		unknown.RemoveRange(firstIndex, firstIndex+uint64(len(shard.remainingUnits)))
-		return reject(apierror.UnknownPatient, "patient_set has index %d, which is not enrolled on shard %d", unknown.Minimum(), shard.id)
+		return nil, reject(apierror.UnknownPatient, "patient_set has index %d, which is not enrolled on shard %d", unknown.Minimum(), shard.id)
 	}
 
 	if rejection := shard.supersedeOtherTry(command); rejection != nil {
-		return rejection
+		return nil, rejection
 	}
 
 	allExcluded := shard.selectExcludedPatients(command.CostUnits)
@@ -104,7 +113,7 @@ func (shard *Shard) reserveBudget(command *statev1.Reserve) *statev1.ShardResult
 		}
 		shard.addRoundHold(added, denied)
 	}
-	return added.describeAdmitted()
+	return added, nil
 }
 
 // supersedeOtherTry keeps the tries of one direct transaction from competing for a patient's allowance. The

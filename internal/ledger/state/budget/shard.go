@@ -115,12 +115,12 @@ func (shard *Shard) Apply(encodedCommand []byte) []byte {
 	return protocodec.MustMarshal(shard.executeCommand(&command))
 }
 
-// isStorable checks what the shard keeps of the frequent commands, Reserve and Settle. It is false for any other.
+// isStorable checks what the shard keeps of the frequent commands, which reserve or settle. It is false for any other.
 func isStorable(command *statev1.ShardCommand) bool {
 	if reserve := command.GetReserve(); reserve != nil {
 		return utf8.ValidString(reserve.Study) && !protocodec.HasUnknownFields(reserve) && !protocodec.HasUnknownFields(reserve.Id)
 	}
-	return command.GetSettle() != nil
+	return command.GetSettle() != nil || command.GetReserveBatch() != nil
 }
 
 func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.ShardResult {
@@ -131,6 +131,8 @@ func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.Shard
 		return shard.withdrawConsent(operation.WithdrawConsent)
 	case *statev1.ShardCommand_Reserve:
 		return shard.reserveBudget(operation.Reserve)
+	case *statev1.ShardCommand_ReserveBatch:
+		return shard.reserveBatch(operation.ReserveBatch)
 	case *statev1.ShardCommand_Settle:
 		return shard.settleHolds(operation.Settle)
 	case *statev1.ShardCommand_RecordStatementRead:

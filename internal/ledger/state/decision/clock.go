@@ -7,8 +7,8 @@ import (
 )
 
 // When a command applies, the logical clock is behind by the time since the last AdvanceClock, which after an
-// election is the whole outage. So from version 3, the timeout of a transaction, lease or staged blob starts only at
-// the next step of the clock. Until then its record has awaits_clock.
+// election is the whole outage. So from version 3, the timeout of a transaction, lease or staged blob, and from
+// version 4 that of a grant, starts only at the next step of the clock. Until then its record has awaits_clock.
 
 // advanceClock is the only cause of expiry, which makes expiry an ordinary
 // entry of the log, ordered against every commit.
@@ -37,6 +37,10 @@ func (group *Group) startTimeouts(stepMs uint64) {
 	for _, transaction := range group.transactions.Select((*statev1.TransactionRecord).GetAwaitsClock) {
 		transaction.OpenMs, transaction.DeadlineMs, transaction.AwaitsClock = transaction.OpenMs+stepMs, transaction.DeadlineMs+stepMs, false
 		group.transactions.Set(makeSubjectKey(transaction.Outcome), transaction)
+	}
+	for _, grant := range group.grants.Select((*statev1.SequenceGrant).GetAwaitsClock) {
+		grant.DeadlineMs, grant.AwaitsClock = grant.DeadlineMs+stepMs, false
+		group.grants.Set(grant.FirstSequence, grant)
 	}
 	for _, lease := range group.leases.Select((*statev1.LeaseRecord).GetAwaitsClock) {
 		lease.DeadlineMs, lease.AwaitsClock = lease.DeadlineMs+stepMs, false

@@ -15,6 +15,7 @@
 //  5. The decision joins the permanent history, and one queue per shard. It
 //     leaves a queue when the shard has confirmed that it settled the hold.
 //
+// A small direct transaction takes step 2 first, and steps 1 and 3 in one command; see sequencegrant.go.
 // A coordinator of version 2 shortens steps 1 to 3 to one; see presumption.go.
 //
 // A commit is complete once this group has it: a shard that is down
@@ -105,7 +106,8 @@ func isStorable(command *statev1.DecisionCommand) bool {
 		id := operation.OpenTransaction.Id
 		return hasValidStrings(MakeTransactionSubject(id)) && !protocodec.HasUnknownFields(id) &&
 			utf8.ValidString(operation.OpenTransaction.Actor) &&
-			!slices.ContainsFunc(operation.OpenTransaction.Presumption.GetPatients(), protocodec.HasUnknownFields)
+			!slices.ContainsFunc(operation.OpenTransaction.Presumption.GetPatients(), protocodec.HasUnknownFields) &&
+			!slices.ContainsFunc(operation.OpenTransaction.Granted.GetAdmit().GetAdmitted(), protocodec.HasUnknownFields)
 	case *statev1.DecisionCommand_Admit:
 		return hasValidStrings(operation.Admit.Subject) && !slices.ContainsFunc(operation.Admit.Admitted, protocodec.HasUnknownFields)
 	case *statev1.DecisionCommand_Commit:
@@ -122,6 +124,9 @@ func hasValidStrings(named *statev1.Subject) bool {
 }
 
 func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.DecisionResult {
+	if command.GetOpenTransaction().GetGranted() != nil {
+		return group.openGranted(command)
+	}
 	if rejection := group.checkPolicyVersion(command); rejection != nil {
 		return rejection
 	}

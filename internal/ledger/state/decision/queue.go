@@ -52,10 +52,15 @@ func (queue *shardQueue) addDecision(decision *statev1.ShardDecision) {
 	queue.decisions = append(queue.decisions, decision)
 }
 
-func (queue *shardQueue) hasExpiredGrant(sequence uint64) bool {
-	return slices.ContainsFunc(queue.expiredGrants, func(decision *statev1.ShardDecision) bool {
-		return sequenceset.Contains(decision.Sequence, decision.AbortedBitmap, sequence)
-	})
+// findDecision returns the queue's decision on the hold of sequence, or nil.
+func (queue *shardQueue) findDecision(sequence uint64) *statev1.ShardDecision {
+	decision := queue.decisionsBySequence[sequence]
+	if decision == nil && slices.ContainsFunc(queue.expiredGrants, func(grant *statev1.ShardDecision) bool {
+		return sequenceset.Contains(grant.Sequence, grant.AbortedBitmap, sequence)
+	}) {
+		return &statev1.ShardDecision{Sequence: sequence}
+	}
+	return decision
 }
 
 // advanceCursor discards the decisions before cursor, which must not be past the end.
@@ -163,13 +168,11 @@ func (group *Group) resolveHolds(query *statev1.ResolveHolds) *statev1.DecisionR
 		resolution := &statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_SETTLED}
 		if group.isUndecided(sequence) {
 			resolution.State = statev1.HoldState_HOLD_STATE_UNDECIDED
-		} else if decision := queue.decisionsBySequence[sequence]; decision != nil {
+		} else if decision := queue.findDecision(sequence); decision != nil {
 			resolution.State = statev1.HoldState_HOLD_STATE_DECIDED
 			if !patient.OpenPackedSet(decision.UnchargedPatientSet).Contains(query.PatientIndex) {
 				resolution.ChargedUnits = accounting.GetUnits(decision.CostUnits, int(query.PolicyId))
 			}
-		} else if queue.hasExpiredGrant(sequence) {
-			resolution.State = statev1.HoldState_HOLD_STATE_DECIDED
 		}
 		result.Resolutions = append(result.Resolutions, resolution)
 	}

@@ -81,7 +81,7 @@ func (recovery *Recovery) keepModel(study *statev1.StudyRecord, model *statev1.M
 // FindDecision returns nil if the replayed log has no decision on a hold that the replayed shard has. It must precede the
 // RestoreGroup command.
 func (recovery *Recovery) FindDecision(shard uint32, sequence uint64) *statev1.ShardDecision {
-	return cmp.Or(recovery.confirmed[shard].decisionsBySequence[sequence], recovery.group.queues[shard].decisionsBySequence[sequence])
+	return cmp.Or(recovery.confirmed[shard].findDecision(sequence), recovery.group.queues[shard].findDecision(sequence))
 }
 
 // HasDecisionsFrom reports whether the replay has seen every decision from position on in the shard's queue. If not, the

@@ -31,9 +31,10 @@ func (account *account) checkDecisionCommand(
 	}
 	if result.AdmittedAsAnswered {
 		// The stored sets take the place of those that the result omits.
-		result.Reservation = queryMachine(machine, command.GetAdmit().Subject).Reservation
+		admit := cmp.Or(command.GetAdmit(), command.GetOpenTransaction().GetGranted().GetAdmit())
+		result.Reservation = queryMachine(machine, decision.MakeSubject(result.Outcome)).Reservation
 		isOfShard := func(answer *statev1.ShardPatients, shard uint32) bool { return answer.Shard == shard }
-		if !slices.EqualFunc(result.Reservation.GetAdmitted(), command.GetAdmit().AnsweredShards, isOfShard) {
+		if !slices.EqualFunc(result.Reservation.GetAdmitted(), admit.AnsweredShards, isOfShard) {
 			return fmt.Errorf("{%v} has admitted_as_answered, and the reservation is {%v}", command, result.Reservation)
 		}
 	}
@@ -122,6 +123,11 @@ func (group *groupAccount) advanceClock(nowMs uint64) {
 	group.nowMs = nowMs
 	for _, opened := range group.undecided {
 		opened.deadlineMs = min(opened.deadlineMs, nowMs+opened.timeoutMs)
+	}
+	for _, granted := range group.granted {
+		if granted.state == stateGranted {
+			granted.deadlineMs = min(granted.deadlineMs, nowMs+decision.GrantDurationMs)
+		}
 	}
 	for incarnation, deadlineMs := range group.leaseDeadlinesMs {
 		group.leaseDeadlinesMs[incarnation] = min(deadlineMs, nowMs+decision.LeaseDurationMs)

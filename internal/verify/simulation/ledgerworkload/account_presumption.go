@@ -16,7 +16,7 @@ func (account *account) applyGrant(groupIndex uint32, sequenceCount uint32, gran
 		return fmt.Errorf("a grant has first_sequence %d, expected %d", grant.FirstSequence, len(group.transactions))
 	}
 	for range sequenceCount {
-		granted := &transaction{group: groupIndex, state: stateGranted, deadlineMs: group.nowMs + decision.GrantDurationMs}
+		granted := &transaction{group: groupIndex, state: stateGranted, deadlineMs: unstartedDeadlineMs}
 		group.transactions, group.granted = append(group.transactions, granted), append(group.granted, granted)
 		account.transactions = append(account.transactions, granted)
 	}
@@ -39,6 +39,21 @@ func (account *account) applyOpenTransaction(
 	groupIndex uint32, open *statev1.OpenTransaction, result *statev1.DecisionResult,
 ) error {
 	group, subject := &account.groups[groupIndex], decision.MakeTransactionSubject(open.Id)
+	if open.Granted != nil {
+		switch granted := group.transactions[open.Granted.Sequence]; {
+		case granted.state != stateGranted:
+			account.run.IncrementCounter(fmt.Sprint("open/grant_expired_", granted.subject == nil))
+		case group.findTransaction(subject) != nil:
+			granted.state = stateAborted
+			account.run.IncrementCounter("open/granted_try_aborted")
+		default:
+			account.run.IncrementCounter(fmt.Sprint("open/granted_with_admit_", open.Granted.Admit != nil))
+			if group.openGranted(granted, open); open.Granted.Admit == nil {
+				return nil
+			}
+			return account.applyAdmit(granted, open.Granted.Admit, result)
+		}
+	}
 	if open.Presumption != nil {
 		switch granted := group.transactions[open.Presumption.Sequence]; {
 		case granted.state != stateGranted:
@@ -48,9 +63,7 @@ func (account *account) applyOpenTransaction(
 		case !result.OpenedAsPresumed:
 			return fmt.Errorf("{%v} gave {%v}, expected opened_as_presumed", open, result)
 		default:
-			granted.subject, granted.state, granted.presumed = subject, stateOpen, open.Presumption.Patients
-			granted.reservedUnits, granted.timeoutMs, granted.deadlineMs = open.CostUnits, open.TimeoutMs, unstartedDeadlineMs
-			group.undecided = append(group.undecided, granted)
+			group.openGranted(granted, open)
 			return nil
 		}
 	}
@@ -58,6 +71,12 @@ func (account *account) applyOpenTransaction(
 		return fmt.Errorf("{%v} has opened_as_presumed, but its sequence number is not granted or its key is used", open)
 	}
 	return account.applyOpen(&transaction{group: groupIndex, reservedUnits: open.CostUnits, timeoutMs: open.TimeoutMs}, result)
+}
+
+func (group *groupAccount) openGranted(granted *transaction, open *statev1.OpenTransaction) {
+	granted.subject, granted.state, granted.presumed = decision.MakeTransactionSubject(open.Id), stateOpen, open.Presumption.GetPatients()
+	granted.reservedUnits, granted.timeoutMs, granted.deadlineMs = open.CostUnits, open.TimeoutMs, unstartedDeadlineMs
+	group.undecided = append(group.undecided, granted)
 }
 
 // applyReports applies the reports of command, which take effect even if it is rejected.

@@ -2,10 +2,12 @@ package ledgerworkload
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/sequenceset"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -20,6 +22,8 @@ func (account *account) checkShardCommand(shard uint32, encodedCommand, encodedR
 	switch {
 	case command.GetReserve() != nil:
 		err = account.applyReserve(shard, command.GetReserve(), result)
+	case command.GetReserveBatch() != nil:
+		err = account.applyReserveBatch(shard, command, result)
 	case command.GetCorrectPriorSpend() != nil && slices.Contains(expectedCorrectionReasons, result.Error.GetReason()):
 	case result.Error != nil:
 		err = fmt.Errorf("{%v} was rejected: %v", command, result.Error)
@@ -32,7 +36,7 @@ func (account *account) checkShardCommand(shard uint32, encodedCommand, encodedR
 	case command.GetSettle() != nil:
 		err = account.applySettle(shard, command.GetSettle())
 	}
-	if err == nil && command.GetReserve() == nil && command.GetSettle() == nil {
+	if err == nil && command.GetReserve() == nil && command.GetReserveBatch() == nil && command.GetSettle() == nil {
 		err = account.readLaterSpend(shard, machine)
 	}
 	if err == nil {
@@ -80,6 +84,41 @@ func (account *account) applyEnroll(shardID uint32, command *statev1.Enroll) {
 			spentUnits: priorUnits, settledUnits: priorUnits,
 		})
 	}
+}
+
+// iterateReserves yields each Reserve of a shard's command, with the result that it has by itself.
+func iterateReserves(command *statev1.ShardCommand, result *statev1.ShardResult) iter.Seq2[*statev1.Reserve, *statev1.ShardResult] {
+	return func(yield func(*statev1.Reserve, *statev1.ShardResult) bool) {
+		if command.GetReserveBatch() == nil {
+			_ = command.GetReserve() != nil && yield(command.GetReserve(), result)
+			return
+		}
+		reserves, err := budget.ExpandBatch(command.GetReserveBatch())
+		if err != nil || result.Error != nil {
+			panic(fmt.Sprintf("{%v} has the errors %v and %v", command, err, result.Error))
+		}
+		for position := range reserves {
+			single := &statev1.ShardResult{AdmittedPatientSet: reserves[position].PatientSet}
+			for _, exception := range result.BatchExceptions {
+				if int(exception.Position) == position {
+					single.Error, single.AdmittedPatientSet = exception.Error, exception.AdmittedPatientSet
+				}
+			}
+			if !yield(&reserves[position], single) {
+				return
+			}
+		}
+	}
+}
+
+func (account *account) applyReserveBatch(shard uint32, command *statev1.ShardCommand, result *statev1.ShardResult) error {
+	account.run.IncrementCounter(fmt.Sprint("reserve/batch_shared_", len(command.GetReserveBatch().Sequences) > 1))
+	for reserve, single := range iterateReserves(command, result) {
+		if err := account.applyReserve(shard, reserve, single); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (account *account) applyReserve(shard uint32, command *statev1.Reserve, result *statev1.ShardResult) error {

@@ -53,7 +53,11 @@ func (workload *workload) startHospitals() {
 		case choice < 60:
 			workload.readBudget(patients[run.Random.IntN(1+run.Random.IntN(len(patients)))])
 		default:
-			workload.startTransaction(run.Random.Uint32N(decisionGroupCount))
+			// A burst makes a coordinator ask for a grant, and shares batches.
+			group := run.Random.Uint32N(decisionGroupCount)
+			for range []int{1, 1, 1, 4}[run.Random.IntN(4)] {
+				workload.startTransaction(group)
+			}
 		}
 		return !workload.isDraining()
 	})
@@ -106,6 +110,8 @@ func (workload *workload) startTransaction(group uint32) {
 			// A ledger that has an archive has no node of version 2.
 			if workload.loss == nil && len(open.Shards) > 0 && run.DrawChance(0.4) {
 				reserveTransaction = drawn.reserveAsSecondVersion
+			} else if coordinator.IsSmall(open, cohort) && run.DrawChance(0.85) {
+				reserveTransaction = drawn.batcher.ReserveTransaction
 			}
 			reserved, err := reserveTransaction(ctx, id, proto.CloneOf(open), cohort)
 			if !workload.checkReservation(group, reserved, err) {

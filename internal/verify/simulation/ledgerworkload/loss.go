@@ -74,24 +74,29 @@ type admission struct {
 	isAnswered bool
 }
 
-// findAdmission returns nil unless the result shows admitted patients.
-func (workload *lossWorkload) findAdmission(groupID uint32, encodedCommand, encodedResult []byte) *admission {
-	id := admissionID{groupID: groupID}
+// listAdmissions returns one element for each transaction of which the result shows admitted patients.
+func (workload *lossWorkload) listAdmissions(groupID uint32, encodedCommand, encodedResult []byte) (admissions []*admission) {
+	addAdmission := func(opened *transaction) {
+		id := admissionID{groupID, opened}
+		if workload.admissionsByID[id] == nil {
+			workload.admissionsByID[id] = &admission{position: workload.commandCounts[groupID]}
+		}
+		admissions = append(admissions, workload.admissionsByID[id])
+	}
 	switch command := mustUnmarshal(encodedCommand, getCommandType(groupID)).(type) {
 	case *statev1.ShardCommand:
-		if result := mustUnmarshal(encodedResult, &statev1.ShardResult{}); command.GetReserve() != nil && len(result.AdmittedPatientSet) > 0 {
-			id.opened = workload.account.groups[command.GetReserve().Id.DecisionGroup].transactions[command.GetReserve().Id.Sequence]
+		for reserve, result := range iterateReserves(command, mustUnmarshal(encodedResult, &statev1.ShardResult{})) {
+			if len(result.AdmittedPatientSet) > 0 {
+				addAdmission(workload.account.groups[reserve.Id.DecisionGroup].transactions[reserve.Id.Sequence])
+			}
 		}
 	case *statev1.DecisionCommand:
 		if result := mustUnmarshal(encodedResult, &statev1.DecisionResult{}); result.Error == nil &&
 			result.Outcome.GetState() == stateReserved && result.Outcome.GetTransaction() != nil {
-			id.opened = workload.account.groups[groupID-shardCount].findTransaction(decision.MakeSubject(result.Outcome))
+			addAdmission(workload.account.groups[groupID-shardCount].findTransaction(decision.MakeSubject(result.Outcome)))
 		}
 	}
-	if id.opened != nil && workload.admissionsByID[id] == nil {
-		workload.admissionsByID[id] = &admission{position: workload.commandCounts[groupID]}
-	}
-	return workload.admissionsByID[id]
+	return admissions
 }
 
 func (workload *lossWorkload) Start(run *simulation.Simulation) {
@@ -139,7 +144,7 @@ func (workload *lossWorkload) CheckCommand(groupID uint32, command, result []byt
 	}
 	err := workload.mergeWorkload.CheckCommand(groupID, command, result, machine)
 	if err == nil && !isVersionCommand(command) {
-		workload.findAdmission(groupID, command, result)
+		workload.listAdmissions(groupID, command, result)
 	}
 	for _, held := range workload.account.holds {
 		if held.endPosition == 0 && held.opened.holds[held.shard] != held {
@@ -173,7 +178,7 @@ func (workload *lossWorkload) observeAnswers(groupID uint32, command []byte, don
 		if err == nil && isPromise(groupID, command, result) {
 			workload.promisedCommands = append(workload.promisedCommands, groupCommand{groupID, string(command)})
 		} else if err == nil {
-			if answered := workload.findAdmission(groupID, command, result); answered != nil {
+			for _, answered := range workload.listAdmissions(groupID, command, result) {
 				answered.isAnswered = true
 			}
 		}

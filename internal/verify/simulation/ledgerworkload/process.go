@@ -25,6 +25,7 @@ var errTaskStopped = errors.New("the task is stopped")
 type process struct {
 	*workload
 	protocol   *coordinator.Protocol
+	batcher    *coordinator.Batcher
 	hasCrashed bool
 }
 
@@ -40,6 +41,7 @@ func (workload *workload) newProcess() *process {
 	created := &process{workload: workload}
 	created.protocol = coordinator.NewProtocol(created, layout)
 	created.protocol.MaxAdmitBytes = workload.run.Random.IntN(100)
+	created.batcher = coordinator.NewBatcher(created.protocol, created)
 	return created
 }
 
@@ -93,17 +95,36 @@ func (process *process) GetTime() time.Time { return time.Unix(0, 0).Add(process
 
 // RunCalls implements [coordinator.Environment]. Each call may be lost, delayed past its timeout, or repeated.
 func (process *process) RunCalls(ctx context.Context, calls []router.Call) {
-	waiting, pendingCount := ctx.Value(taskKey{}).(*task), len(calls)
-	for index := range calls {
-		process.startCall(&calls[index], func() {
-			if pendingCount--; pendingCount == 0 {
-				process.resumeTask(waiting)
-			}
+	if pendingCount := len(calls); pendingCount > 0 {
+		process.RunAndWait(ctx, func(done func()) {
+			process.StartCalls(calls, func(int) {
+				if pendingCount--; pendingCount == 0 {
+					done()
+				}
+			})
 		})
 	}
-	if len(calls) > 0 && !waiting.yield(struct{}{}) {
+}
+
+// RunAndWait implements [coordinator.BatchEnvironment]. start's argument must be called in a later event.
+func (process *process) RunAndWait(ctx context.Context, start func(done func())) {
+	waiting := ctx.Value(taskKey{}).(*task)
+	start(func() { process.resumeTask(waiting) })
+	if !waiting.yield(struct{}{}) {
 		panic(errTaskStopped)
 	}
+}
+
+// StartCalls implements [coordinator.BatchEnvironment].
+func (process *process) StartCalls(calls []router.Call, done func(index int)) {
+	for index := range calls {
+		process.startCall(&calls[index], func() { done(index) })
+	}
+}
+
+// AddTask implements [coordinator.BatchEnvironment]. The workload's transactions are few, so a batch needs a long wait.
+func (process *process) AddTask(task func()) {
+	process.run.Schedule(process.run.DrawDuration(0, 200*time.Millisecond), task)
 }
 
 // startCall calls done once, in a later event.

@@ -71,6 +71,18 @@ func TestOnlyADirectTransactionsAdmittedSetIsCounted(t *testing.T) {
 	}
 }
 
+func TestBatchCountsTheCostOfEachOfItsHolds(t *testing.T) {
+	batch := &statev1.ReserveBatch{Terms: &statev1.Reserve{CostUnits: []uint64{7, 40, 101, 1 << 63, 5}}, TransactionDigests: make([]byte, 3*20)}
+	encoded := protocodec.MustMarshal(&statev1.ShardCommand{Operation: &statev1.ShardCommand_ReserveBatch{ReserveBatch: batch}})
+	policies := []*pomonav1.Policy{{CapacityUnits: 100}, {CapacityUnits: 100}, {CapacityUnits: 100}, {CapacityUnits: 1 << 63}}
+	// The gate ignores a cost above the capacity, so only one that admits nobody may be above it.
+	expected := []uint64{21, 100, 101, 1 << 63, 5}
+	costUnits, isCounted := AppendCosts(nil, testShard, encoded, nil, policies)
+	if rule := FindRule(testShard, encoded, false); rule != RuleCountHold || !isCounted || !slices.Equal(costUnits, expected) {
+		t.Errorf("rule is %d, isCounted %v and costs %v, expected RuleCountHold and %v", rule, isCounted, costUnits, expected)
+	}
+}
+
 func TestClassifyingAReserveAllocatesNothing(t *testing.T) {
 	encoded, costUnits := protocodec.MustMarshal(makeReserve("", 7, 0, 9)), make([]uint64, 0, 3)
 	if allocationCount := testing.AllocsPerRun(10, func() {

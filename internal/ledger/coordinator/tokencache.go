@@ -9,8 +9,8 @@ import (
 // tokenCacheCapacity keeps the cache below about 20 MB, and above the number of patients that most transactions share.
 const tokenCacheCapacity = 1 << 17
 
-// tokenCache remembers what shards without a local replica have resolved, which
-// saves most small transactions a linearizable read. An entry cannot become wrong:
+// tokenCache remembers what shards have resolved, which saves most small
+// transactions a query on each of their shards. An entry cannot become wrong:
 // an index never changes, and a hospital never loses a patient. It is emptied when full.
 type tokenCache struct {
 	mutex   sync.RWMutex // guards indexes
@@ -26,18 +26,14 @@ func makeTokenCacheKey(hospital string, batch shardTokens, offset int) tokenCach
 	return tokenCacheKey{hospital, patient.Digest(batch.digests[offset*patient.DigestSize:])}
 }
 
-// findIndexes returns nil unless the cache has every token of batch.
-func (cache *tokenCache) findIndexes(hospital string, batch shardTokens) (indexes []patient.Index) {
+// findIndexes sets the element of resolution for each of tokens that the cache has.
+func (cache *tokenCache) findIndexes(hospital string, tokens []patient.Token, resolution *Resolution) {
 	cache.mutex.RLock()
 	defer cache.mutex.RUnlock()
-	for offset := range batch.positions {
-		index, found := cache.indexes[makeTokenCacheKey(hospital, batch, offset)]
-		if !found {
-			return nil
-		}
-		indexes = append(indexes, index)
+	for position := range tokens {
+		key := tokenCacheKey{hospital, tokens[position].GetDigest()}
+		resolution.Indexes[position], resolution.IsResolved[position] = cache.indexes[key]
 	}
-	return indexes
 }
 
 // addIndexes takes one index for each token of batch.

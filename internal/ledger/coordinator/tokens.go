@@ -31,8 +31,16 @@ type shardTokens struct {
 
 // splitTokens returns one element for each shard that has tokens, in order of shard.
 func (protocol *Protocol) splitTokens(tokens []patient.Token) []shardTokens {
+	return protocol.splitUnresolvedTokens(tokens, nil)
+}
+
+// splitUnresolvedTokens is splitTokens without the positions that isResolved marks. isResolved may be nil.
+func (protocol *Protocol) splitUnresolvedTokens(tokens []patient.Token, isResolved []bool) []shardTokens {
 	parts := make([]shardTokens, protocol.layout.ShardCount)
 	for position := range tokens {
+		if isResolved != nil && isResolved[position] {
+			continue
+		}
 		digest := tokens[position].GetDigest()
 		shard := digest.GetShard(len(parts))
 		part := &parts[shard]
@@ -146,13 +154,21 @@ func (coordinator *Coordinator) ResolveTokens(ctx context.Context, hospital stri
 // resolveAvailableTokens counts an overloaded shard as unavailable.
 func (coordinator *Coordinator) resolveAvailableTokens(ctx context.Context, hospital string, tokens []patient.Token) (*Resolution, error) {
 	resolution := &Resolution{Indexes: make([]patient.Index, len(tokens)), IsResolved: make([]bool, len(tokens))}
-	parts := coordinator.splitTokens(tokens)
+	if len(tokens) <= maxSerialTokenCount {
+		if coordinator.tokens.findIndexes(hospital, tokens, resolution); !slices.Contains(resolution.IsResolved, false) {
+			return resolution, nil
+		}
+	}
+	parts := coordinator.splitUnresolvedTokens(tokens, resolution.IsResolved)
 	unknown, errs := make([][]uint32, len(parts)), make([]error, len(parts))
 	if len(tokens) <= maxSerialTokenCount {
 		// A goroutine costs more than a few local lookups.
 		parts = slices.DeleteFunc(parts, func(part shardTokens) bool {
 			resolved := coordinator.resolveLocally(hospital, part)
-			resolution.recordIndexes(part, resolved)
+			if resolved != nil {
+				resolution.recordIndexes(part, resolved)
+				coordinator.tokens.addIndexes(hospital, part, resolved.PatientIndexes)
+			}
 			return resolved != nil
 		})
 	}
@@ -178,8 +194,13 @@ func (coordinator *Coordinator) resolveAvailableTokens(ctx context.Context, hosp
 			resolution.refusal = err
 		}
 		resolution.UnavailableShards = append(resolution.UnavailableShards, parts[index].shard)
-		for _, position := range parts[index].positions {
-			resolution.IsResolved[position] = false
+	}
+	if len(resolution.UnavailableShards) > 0 {
+		// A shard is resolved as a whole, so its cached tokens do not count either.
+		for position := range tokens {
+			if slices.Contains(resolution.UnavailableShards, tokens[position].GetDigest().GetShard(coordinator.layout.ShardCount)) {
+				resolution.IsResolved[position] = false
+			}
 		}
 	}
 	resolution.UnknownPositions = slices.Concat(unknown...)
@@ -210,11 +231,8 @@ func (coordinator *Coordinator) resolveBatch(
 	return result.Resolution, err
 }
 
-// resolveLocally returns nil unless this node's cache or replica knows every token.
+// resolveLocally returns nil unless this node's replica knows every token.
 func (coordinator *Coordinator) resolveLocally(hospital string, batch shardTokens) *pomonav1.ResolvePatientsResponse {
-	if indexes := coordinator.tokens.findIndexes(hospital, batch); indexes != nil {
-		return &pomonav1.ResolvePatientsResponse{PatientIndexes: indexes}
-	}
 	resolved := &pomonav1.ResolvePatientsResponse{PatientIndexes: make([]patient.Index, 0, len(batch.positions))}
 	for digests := range slices.Chunk(batch.digests, maxResolvedDigestCount*patient.DigestSize) {
 		if len(resolved.PatientIndexes) > 0 {

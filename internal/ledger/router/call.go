@@ -85,8 +85,6 @@ type pendingCall struct {
 	result atomic.Pointer[peerv1.CallResult]
 	// hopCount is positive for a call that another node has sent through this one.
 	hopCount uint32
-	// isPaced makes the first attempt wait for the pacer's tick.
-	isPaced bool
 
 	view             *view
 	earlierSendCount int
@@ -115,14 +113,6 @@ func (pending *pendingCall) startCall(request proto.Message) {
 	case pending.call.Kind == peerv1.CallKind_CALL_KIND_PROPOSE:
 		pending.startProposal(request)
 	default:
-		pending.startFirstAttempt()
-	}
-}
-
-func (pending *pendingCall) startFirstAttempt() {
-	if pending.isPaced && len(pending.call.Payload) <= maxSmallCallBytes {
-		pending.router.pacer.AddTask(pending.startAttempt)
-	} else {
 		pending.startAttempt()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/replication"
 )
@@ -65,6 +66,7 @@ type forwarder struct {
 	host   datagramHost
 	nodeID uint64
 	layout sharding.Layout
+	pacer  batching.Pacer
 
 	// mutex guards the fields below. It is never held during a call of host or of a smallCall's handler.
 	mutex sync.Mutex
@@ -186,6 +188,16 @@ func (forwarder *forwarder) sendDatagram(nodeID uint64, datagram *peerv1.Datagra
 }
 
 func (forwarder *forwarder) startOnReplica(
+	id sharding.GroupID, call *peerv1.Call, deadline time.Time, done func([]byte, error),
+) {
+	if call.GetIsPaced() {
+		forwarder.pacer.AddTask(func() { forwarder.submitToReplica(id, call, deadline, done) })
+	} else {
+		forwarder.submitToReplica(id, call, deadline, done)
+	}
+}
+
+func (forwarder *forwarder) submitToReplica(
 	id sharding.GroupID, call *peerv1.Call, deadline time.Time, done func([]byte, error),
 ) {
 	switch call.GetKind() {

@@ -16,13 +16,13 @@ const pacingInterval = 5 * time.Millisecond
 
 type pacingKey struct{}
 
-// WithPacing marks small calls that may wait for the next tick of [Router.GetPacer].
+// WithPacing marks small calls that may wait for the next tick of their leader's [Router.GetPacer].
 func WithPacing(ctx context.Context) context.Context {
 	return context.WithValue(ctx, pacingKey{}, true)
 }
 
 // GetPacer returns the node's pacer, to which the caller reports the arrival of each direct transaction.
-func (router *Router) GetPacer() *batching.Pacer { return &router.pacer }
+func (router *Router) GetPacer() *batching.Pacer { return &router.forwarder.pacer }
 
 // StartCalls is like [Router.RunCalls] for calls with a Timeout, but does not wait. It calls done, which must not block,
 // with the index of each call that has ended. The calls wait out a full queue, and only their timeout cancels them.
@@ -39,8 +39,10 @@ func (router *Router) StartCalls(calls []Call, done func(index int)) {
 			cancel()
 		}
 	}
-	for index := range calls {
-		pending[index].initialize(ctx, router, &calls[index], func() { endCall(index) })
-		pending[index].startCall(calls[index].Request)
-	}
+	router.options.Host.RunInOnePass(func() {
+		for index := range calls {
+			pending[index].initialize(ctx, router, &calls[index], func() { endCall(index) })
+			pending[index].startCall(calls[index].Request)
+		}
+	})
 }

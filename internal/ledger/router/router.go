@@ -30,7 +30,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/batching"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
@@ -61,7 +60,6 @@ type Router struct {
 	// groups is not modified after New.
 	groups    map[sharding.GroupID]*group
 	forwarder *forwarder
-	pacer     batching.Pacer
 
 	peersMutex sync.RWMutex // guards peers
 	peers      map[uint64]*Peer
@@ -73,7 +71,7 @@ type Router struct {
 func New(ctx context.Context, options Options) *Router {
 	router := &Router{ctx: ctx, options: options, peers: map[uint64]*Peer{}, groups: map[sharding.GroupID]*group{}}
 	router.forwarder = newForwarder(gatedHost{options.Archiver, options.Host}, options.NodeID, options.Layout)
-	router.pacer.Interval, router.pacer.RunTick = pacingInterval, func(run func()) { run() }
+	router.forwarder.pacer.Interval, router.forwarder.pacer.RunTick = pacingInterval, options.Host.RunInOnePass
 	options.Host.SetDatagramHandler(router.forwarder.handleDatagram)
 	for _, id := range options.Layout.ListGroups() {
 		router.groups[id] = newGroup(router, id)
@@ -135,7 +133,7 @@ func (router *Router) RunCalls(ctx context.Context, calls []Call) {
 			ctx, hasTimeout = timeoutCtx, true
 		}
 		pending[index].initialize(ctx, router, &call, endCall)
-		pending[index].call.IsSampled, pending[index].isPaced = isSampled, isPaced
+		pending[index].call.IsSampled, pending[index].call.IsPaced = isSampled, isPaced
 		pending[index].startCall(call.Request)
 	}
 	// A wait ends only with all calls or with its own context, so the earliest deadline comes first.

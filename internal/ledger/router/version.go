@@ -52,7 +52,7 @@ func (pending *pendingCall) startProposal(command proto.Message) {
 	case err != nil:
 		pending.rejectCall("the request is not valid in the ledger's version %d: %v", clusterversion.Current, err)
 	case version <= clusterversion.Normalize(pending.group.enteredVersion.Load()):
-		pending.startFirstAttempt()
+		pending.startAttempt()
 	default:
 		go func() {
 			if detail := pending.group.enterVersion(pending.ctx, version); detail != nil {

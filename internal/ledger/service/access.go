@@ -28,7 +28,7 @@ func (service *Service) readBudget(
 	ctx context.Context, token patient.Token, includeStatement bool,
 ) (*pomonav1.GetBudgetResponse, error) {
 	if !includeStatement {
-		return service.coordinator.ReadBudget(ctx, getHospital(ctx), token, false)
+		return service.coordinator.ReadBudget(router.WithPacing(ctx), getHospital(ctx), token, false)
 	}
 	digest := token.GetDigest()
 	makeCommand := func(hospitalName string, named []byte) *statev1.ShardCommand {

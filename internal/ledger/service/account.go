@@ -139,7 +139,7 @@ func (service *Service) GetUploadCharge(
 	}
 	page := &pomonav1.ListAttemptsRequest{Study: id.Study, FirstRound: id.Round, FirstAttempt: id.Attempt, Limit: 1}
 	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAttempts{ListAttempts: page}}
-	result, err := service.router.QueryDecisions(ctx, study.group, query)
+	result, err := service.router.QueryDecisions(router.WithPacing(ctx), study.group, query)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func (service *Service) GetModel(
 		ctx = router.WithLargeResult(ctx)
 	}
 	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetModel{GetModel: request}}
-	result, err := service.router.QueryDecisions(ctx, study.group, query)
+	result, err := service.router.QueryDecisions(router.WithPacing(ctx), study.group, query)
 	if err != nil {
 		return nil, err
 	}

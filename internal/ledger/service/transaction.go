@@ -300,7 +300,7 @@ func (service *Service) GetTransaction(
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := service.coordinator.GetTransaction(ctx, group, id)
+	outcome, err := service.coordinator.GetTransaction(router.WithPacing(ctx), group, id)
 	return &pomonav1.GetTransactionResponse{Transaction: outcome}, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 )
 
 // maxDelayCorrection bounds the step of the clock at a change of leader, which must end no renewed lease.
@@ -38,7 +39,15 @@ func (reading *ClockReading) ObserveClock(nowMs, term uint64, currentTime time.T
 	*reading = ClockReading{nowMs, currentTime, term}
 }
 
-// MakeAdvance returns the command that a leader proposes at currentTime.
+// MakeNeededAdvance is [ClockReading.MakeAdvance], or nil if group has no use for the command.
+func (reading *ClockReading) MakeNeededAdvance(group *decision.Group, currentTime time.Time) *statev1.DecisionCommand {
+	if command := reading.MakeAdvance(currentTime); group.NeedsStep(command.GetAdvanceClock().NowMs) {
+		return command
+	}
+	return nil
+}
+
+// MakeAdvance returns the command that moves the clock to currentTime.
 func (reading *ClockReading) MakeAdvance(currentTime time.Time) *statev1.DecisionCommand {
 	advance := &statev1.AdvanceClock{NowMs: reading.nowMs + uint64(currentTime.Sub(reading.observedTime).Milliseconds())}
 	return &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_AdvanceClock{AdvanceClock: advance}}

@@ -62,7 +62,7 @@ func (replica Replica) Run(ctx context.Context) {
 			reading.ObserveClock(group.GetNowMs(), leadership.Term, replica.ReadClock())
 		})
 		if isRecovered && leadership.IsLeader {
-			replica.leadUntil(ctx, changed, reading)
+			replica.leadUntil(ctx, changed, reading, leadership.Term)
 			continue
 		}
 		select {
@@ -79,10 +79,10 @@ func (replica Replica) readState(read func(*decision.Group)) (isRecovered bool) 
 	}) == nil
 }
 
-func (replica Replica) leadUntil(ctx context.Context, leadershipChanged <-chan struct{}, reading ClockReading) {
+func (replica Replica) leadUntil(ctx context.Context, leadershipChanged <-chan struct{}, reading ClockReading, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	running.Go(func() { replica.advanceClock(ctx, reading) })
+	running.Go(func() { replica.advanceClock(ctx, reading, term) })
 	running.Go(func() { replica.deliverDecisions(ctx) })
 	select {
 	case <-leadershipChanged:
@@ -92,12 +92,32 @@ func (replica Replica) leadUntil(ctx context.Context, leadershipChanged <-chan s
 	running.Wait()
 }
 
-func (replica Replica) advanceClock(ctx context.Context, start ClockReading) {
+func (replica Replica) advanceClock(ctx context.Context, start ClockReading, term uint64) {
+	// The previous leader's last step must be applied first. Continuing from a reading before it could add an idle period
+	// that this step had left out, and so end the timeouts that it started.
+	for replica.Host.Read(ctx, uint32(replica.ID), func(machine statestore.StateMachine) {
+		start.ObserveClock(versioned.Unwrap(machine).(*decision.Group).GetNowMs(), term, replica.ReadClock())
+	}) != nil {
+		if transport.Sleep(ctx, observeInterval) != nil {
+			return
+		}
+	}
 	proposeSteps(ctx, func() {
-		// The next proposal supersedes one that fails.
-		_ = replica.proposeLocally(ctx, start.MakeAdvance(replica.ReadClock()))
+		var command *statev1.DecisionCommand
+		if replica.readState(func(group *decision.Group) { command = start.MakeNeededAdvance(group, replica.ReadClock()) }); command != nil {
+			// The next proposal supersedes one that fails.
+			_ = replica.proposeLocally(ctx, command)
+		}
 	})
 }
+
+// sleepUntilMultiple waits for the next multiple of interval since startTime. All groups that the node leads so
+// propose at the same instants, and their entries share a sync.
+func sleepUntilMultiple(ctx context.Context, interval time.Duration) error {
+	return transport.Sleep(ctx, interval-max(time.Since(startTime)%interval, 0))
+}
+
+var startTime = time.Now()
 
 // proposeSteps calls propose until ctx ends, and concurrently if a call outlasts maxAdvanceWait.
 func proposeSteps(ctx context.Context, propose func()) {
@@ -105,7 +125,7 @@ func proposeSteps(ctx context.Context, propose func()) {
 	defer running.Wait()
 	// The first wait lets the lease renewals that were held up by the election
 	// precede the entry that accounts for it.
-	for transport.Sleep(ctx, advanceInterval) == nil {
+	for err := transport.Sleep(ctx, advanceInterval); err == nil; err = sleepUntilMultiple(ctx, advanceInterval) {
 		waitCtx, endWait := context.WithTimeout(ctx, maxAdvanceWait)
 		running.Go(func() {
 			defer endWait()
@@ -133,7 +153,7 @@ func (replica Replica) deliverDecisions(ctx context.Context) {
 	running.Go(func() { replica.confirmDeliveries(ctx, deliveries) })
 
 	deliveryEnded := make(chan struct{}, 1)
-	for transport.Sleep(ctx, deliveryInterval) == nil {
+	for sleepUntilMultiple(ctx, deliveryInterval) == nil {
 		applied, err := replica.Host.WatchApplied(uint32(replica.ID))
 		if err != nil {
 			return
@@ -149,7 +169,7 @@ func (replica Replica) deliverDecisions(ctx context.Context) {
 				}
 			})
 		}
-		// The clock's entries also wake the loop, which finds a shard that has come back.
+		// The clock steps while a queue is not empty. That also wakes the loop, which finds a shard that has come back.
 		select {
 		case <-applied:
 		case <-deliveryEnded:
@@ -175,7 +195,7 @@ func (replica Replica) deliverSettlement(ctx context.Context, settlement Settlem
 func (replica Replica) confirmDeliveries(ctx context.Context, deliveries Deliveries) {
 	for {
 		command := deliveries.MakeConfirmation()
-		if transport.Sleep(ctx, confirmationDelay) != nil {
+		if transport.Sleep(ctx, confirmationDelay) != nil || sleepUntilMultiple(ctx, advanceInterval) != nil {
 			return
 		}
 		if command != nil && replica.proposeLocally(ctx, command) == nil {

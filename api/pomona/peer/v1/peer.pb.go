@@ -163,7 +163,10 @@ type Call struct {
 	// A marshalled command or query of the group's state machine.
 	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The command belongs to a sampled direct transaction.
-	IsSampled     bool `protobuf:"varint,3,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"`
+	IsSampled bool `protobuf:"varint,3,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"`
+	// In a datagram: the leader may delay the call until its next tick, so that
+	// many calls share a sync or a round of heartbeats.
+	IsPaced       bool `protobuf:"varint,4,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +218,13 @@ func (x *Call) GetPayload() []byte {
 func (x *Call) GetIsSampled() bool {
 	if x != nil {
 		return x.IsSampled
+	}
+	return false
+}
+
+func (x *Call) GetIsPaced() bool {
+	if x != nil {
+		return x.IsPaced
 	}
 	return false
 }
@@ -1045,12 +1055,13 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x120\n" +
 	"\x14decision_group_count\x18\x04 \x01(\rR\x12decisionGroupCount\x12\x1b\n" +
-	"\thop_count\x18\x06 \x01(\rR\bhopCountJ\x04\b\x05\x10\x06R\tis_urgent\"m\n" +
+	"\thop_count\x18\x06 \x01(\rR\bhopCountJ\x04\b\x05\x10\x06R\tis_urgent\"\x88\x01\n" +
 	"\x04Call\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.pomona.peer.v1.CallKindR\x04kind\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1d\n" +
 	"\n" +
-	"is_sampled\x18\x03 \x01(\bR\tisSampled\"I\n" +
+	"is_sampled\x18\x03 \x01(\bR\tisSampled\x12\x19\n" +
+	"\bis_paced\x18\x04 \x01(\bR\aisPaced\"I\n" +
 	"\x13ExecuteCallResponse\x122\n" +
 	"\x06result\x18\x01 \x01(\v2\x1a.pomona.peer.v1.CallResultR\x06result\"\x99\x01\n" +
 	"\n" +

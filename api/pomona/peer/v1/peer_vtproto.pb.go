@@ -115,6 +115,16 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPaced {
+		i--
+		if m.IsPaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsSampled {
 		i--
 		if m.IsSampled {
@@ -1061,6 +1071,9 @@ func (m *Call) SizeVT() (n int) {
 	if m.IsSampled {
 		n += 2
 	}
+	if m.IsPaced {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1667,6 +1680,26 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSampled = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,8 +25,6 @@ package budget
 import (
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/proto"
-
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
@@ -160,10 +158,16 @@ func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.Shard
 // Query answers a marshalled ShardQuery with a marshalled ShardResult.
 func (shard *Shard) Query(encodedQuery []byte) []byte {
 	var query statev1.ShardQuery
-	if err := proto.Unmarshal(encodedQuery, &query); err != nil {
+	if err := protocodec.Unmarshal(encodedQuery, &query, isCheckedQuery); err != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "shard query of %d bytes is malformed", len(encodedQuery)))
 	}
 	return protocodec.MustMarshal(shard.answerQuery(&query))
+}
+
+// isCheckedQuery checks the strings of the frequent queries, which an error can repeat. It is false for any other.
+func isCheckedQuery(query *statev1.ShardQuery) bool {
+	resolve, balance := query.GetResolve(), query.GetGetBalance()
+	return resolve != nil && utf8.ValidString(resolve.Hospital) || balance != nil && utf8.ValidString(balance.Hospital)
 }
 
 func (shard *Shard) answerQuery(query *statev1.ShardQuery) *statev1.ShardResult {

@@ -4,6 +4,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // When a command applies, the logical clock is behind by the time since the last AdvanceClock, which after an
@@ -15,7 +16,12 @@ import (
 func (group *Group) advanceClock(command *statev1.AdvanceClock) *statev1.DecisionResult {
 	if command.NowMs > group.nowMs && group.hasThirdVersion() {
 		group.startTimeouts(command.NowMs - group.nowMs)
-		group.extendStalls(command.NowMs - group.nowMs)
+		stallMs := command.NowMs - group.nowMs
+		if versioned.HasEntered(group.store, clusterversion.Fourth) {
+			// The step may include idle time from before the queued decisions.
+			stallMs = min(stallMs, maxStallStepMs)
+		}
+		group.extendStalls(stallMs)
 	}
 	group.nowMs = max(group.nowMs, command.NowMs)
 	group.expireLeases()
@@ -23,6 +29,33 @@ func (group *Group) advanceClock(command *statev1.AdvanceClock) *statev1.Decisio
 	group.expireGrants()
 	group.expireStagedBlobs()
 	return &statev1.DecisionResult{}
+}
+
+// NeedsStep reports whether an AdvanceClock to nowMs has a purpose: to start or end a timeout, or to age a transaction
+// or a queue of decisions. A leader proposes no other, so the clock of an idle group stands still, and then catches up.
+func (group *Group) NeedsStep(nowMs uint64) bool {
+	for shard := range group.queues {
+		if len(group.queues[shard].decisions) > 0 {
+			return true
+		}
+	}
+	// Before version 4, some timeouts start at the clock's current value.
+	return !versioned.HasEntered(group.store, clusterversion.Fourth) || group.transactions.Len() > 0 ||
+		hasDueTimeout(group.grants, nowMs) || hasDueTimeout(group.leases, nowMs) || hasDueTimeout(group.stagedBlobs, nowMs)
+}
+
+type timedRecord interface {
+	GetAwaitsClock() bool
+	GetDeadlineMs() uint64
+}
+
+func hasDueTimeout[Record timedRecord](table *statestore.Table[uint64, Record], nowMs uint64) bool {
+	for record := range table.IterateUnordered() {
+		if record.GetAwaitsClock() || record.GetDeadlineMs() <= nowMs {
+			return true
+		}
+	}
+	return false
 }
 
 // hasThirdVersion reads the store only until the answer is true, because a group's version never falls. Only a

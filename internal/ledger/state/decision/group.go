@@ -33,8 +33,6 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/proto"
-
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -194,10 +192,15 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 // Query answers a marshalled DecisionQuery with a marshalled DecisionResult.
 func (group *Group) Query(encodedQuery []byte) []byte {
 	var query statev1.DecisionQuery
-	if err := proto.Unmarshal(encodedQuery, &query); err != nil {
+	if err := protocodec.Unmarshal(encodedQuery, &query, isCheckedQuery); err != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision query of %d bytes is malformed", len(encodedQuery)))
 	}
 	return protocodec.MustMarshal(group.answerQuery(&query))
+}
+
+// isCheckedQuery checks the strings of the frequent queries, which an error can repeat. It is false for any other.
+func isCheckedQuery(query *statev1.DecisionQuery) bool {
+	return query.GetResolveHolds() != nil || query.GetGetOutcome() != nil && hasValidStrings(query.GetGetOutcome())
 }
 
 func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionResult {

@@ -19,6 +19,8 @@ const (
 	maxSettlementBytes  = 1 << 20
 	// maxStallDurationMs is how long a shard may confirm none of its decisions before it is reported as blocked.
 	maxStallDurationMs = 30_000
+	// maxStallStepMs bounds what one step of the clock adds to a stall, from version 4.
+	maxStallStepMs = 10_000
 )
 
 // shardQueue holds one shard's unconfirmed decisions, of which the first has position cursor.

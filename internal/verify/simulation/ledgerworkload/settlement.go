@@ -26,7 +26,9 @@ func (workload *workload) startSettlement(group uint32) {
 			if !view.IsLeader {
 				return
 			}
-			workload.run.ProposeAt(view.NodeID, shardCount+group, statestore.Marshal(reading.MakeAdvance(currentTime)), func([]byte, error) {})
+			if command := reading.MakeNeededAdvance(decisions, currentTime); command != nil {
+				workload.run.ProposeAt(view.NodeID, shardCount+group, statestore.Marshal(command), func([]byte, error) {})
+			}
 
 			if deliveriesByTerm[view.Term] == nil {
 				deliveriesByTerm[view.Term] = make(settlement.Deliveries, shardCount)

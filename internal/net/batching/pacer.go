@@ -6,22 +6,24 @@ import (
 )
 
 const (
-	// fullTickLength tasks make a tick's own cost negligible, so they do not wait for more.
-	fullTickLength = 64
-	// pauseDuration is how long a pacer delays nothing before it tries again.
-	pauseDuration = 500 * time.Millisecond
-	// minArrivalsPerInterval is the rate of arrivals below which a pause continues.
+	// fullTickLength tasks and arrivals make a tick's own cost negligible, so they do not wait for more.
+	fullTickLength = 128
+	// minArrivalsPerInterval is the rate of arrivals below which a wait gathers too few.
 	minArrivalsPerInterval = 2
-	// Each tick has this weight in Pacer.idleFraction, and a pause starts above maxIdleFraction.
-	tickWeight, maxIdleFraction = 0.125, 0.6
+	// Pacing ends early if, after trialDuration, arrivals are below minRateRatio of their rate in the pause before it.
+	trialDuration = 40 * time.Millisecond
+	minRateRatio  = 0.7
+	// A period of pacing or a pause lasts minPeriod, and periodGrowth times longer whenever it is confirmed, up to maxPeriod.
+	minPeriod, maxPeriod = 100 * time.Millisecond, 6400 * time.Millisecond
+	periodGrowth         = 4
 )
 
-// Pacer delays tasks until a common tick, but only while the wait makes their batch longer.
+// Pacer delays tasks until a common tick, but only while the delay costs no throughput.
 //
-// Independent callers keep arriving during a wait, so it divides the cost of a batch among more of them. Callers that each
-// wait for their previous call do not: soon all of them are waiting, and the delay only lowers their throughput. Nor
-// does a low rate fill a batch. In both cases the second half of a wait usually has no arrival, and the pacer then
-// pauses. journal/transaction-batches.md has the measurements.
+// Independent callers arrive at the same rate whatever the delay, which then divides the cost of a batch among more of
+// them. Callers that each wait for their previous call slow down instead. A pacer tells the two apart by experiment: it
+// alternates between pacing and pauses, compares the rates of arrivals, and spends nearly all time in the better mode.
+// journal/transaction-batches.md has the measurements.
 //
 // A Pacer is safe for concurrent use, and starts in a pause. Its exported fields are required, and must not change.
 type Pacer struct {
@@ -36,30 +38,47 @@ type Pacer struct {
 	timer     *time.Timer
 	tickCount uint64
 	// length counts the tasks and arrivals of the next tick.
-	length          int
-	lastArrivalTime time.Time
-	// idleFraction is the recent fraction of the ticks whose second half had no arrival.
-	idleFraction float64
-	isPacing     bool
-	// pauseArrivalCount counts the arrivals since pauseStartTime.
-	pauseStartTime    time.Time
-	pauseArrivalCount int
+	length int
+
+	isPacing bool
+	// arrivalCount counts the arrivals since the mode's start at modeStartTime.
+	modeStartTime time.Time
+	arrivalCount  int
+	// pauseRate is the arrivals a second in the latest pause.
+	pauseRate float64
+	// These are the durations of the current or next period in each mode. One below minPeriod stands for minPeriod.
+	pacingDuration, pauseDuration time.Duration
 }
 
 // RecordArrival reports a new call from outside, as opposed to a later step of an earlier call.
 func (pacer *Pacer) RecordArrival() {
-	now := time.Now()
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	if pacer.lastArrivalTime = now; pacer.isPacing {
+	pacer.updateMode()
+	if pacer.arrivalCount++; pacer.isPacing {
 		pacer.length++
+	}
+}
+
+// updateMode requires the mutex.
+func (pacer *Pacer) updateMode() {
+	now := time.Now()
+	elapsed := now.Sub(pacer.modeStartTime)
+	rate := float64(pacer.arrivalCount) / elapsed.Seconds()
+	lengthen := func(period time.Duration) time.Duration { return min(periodGrowth*max(period, minPeriod), maxPeriod) }
+	switch {
+	case !pacer.isPacing && elapsed >= max(pacer.pauseDuration, minPeriod):
+		if pacer.isPacing, pacer.pauseRate = rate*pacer.Interval.Seconds() >= minArrivalsPerInterval, rate; !pacer.isPacing {
+			pacer.pacingDuration, pacer.pauseDuration = 0, 0
+		}
+	case pacer.isPacing && elapsed >= trialDuration && rate < minRateRatio*pacer.pauseRate:
+		pacer.isPacing, pacer.pacingDuration, pacer.pauseDuration = false, 0, lengthen(pacer.pauseDuration)
+	case pacer.isPacing && elapsed >= max(pacer.pacingDuration, minPeriod):
+		pacer.isPacing, pacer.pacingDuration, pacer.pauseDuration = false, lengthen(pacer.pacingDuration), 0
+	default:
 		return
 	}
-	pacer.pauseArrivalCount++
-	if elapsed := now.Sub(pacer.pauseStartTime); elapsed >= pauseDuration {
-		pacer.isPacing = time.Duration(pacer.pauseArrivalCount)*pacer.Interval/minArrivalsPerInterval >= elapsed
-		pacer.pauseStartTime, pacer.pauseArrivalCount = now, 0
-	}
+	pacer.modeStartTime, pacer.arrivalCount = now, 0
 }
 
 // AddTask calls task, which must not block, at the next tick or at once. The caller must hold no lock that a task takes.
@@ -84,7 +103,6 @@ func (pacer *Pacer) AddTask(task func()) {
 
 // runTick does nothing if tick has run.
 func (pacer *Pacer) runTick(tick uint64) {
-	now := time.Now()
 	pacer.mutex.Lock()
 	if tick != pacer.tickCount {
 		pacer.mutex.Unlock()
@@ -96,12 +114,7 @@ func (pacer *Pacer) runTick(tick uint64) {
 	tasks := pacer.tasks
 	pacer.tasks, pacer.timer, pacer.length = make([]func(), 0, len(tasks)), nil, 0
 	pacer.tickCount++
-	pacer.idleFraction *= 1 - tickWeight
-	if now.Sub(pacer.lastArrivalTime) > pacer.Interval/2 {
-		if pacer.idleFraction += tickWeight; pacer.idleFraction > maxIdleFraction {
-			pacer.isPacing, pacer.pauseStartTime = false, now
-		}
-	}
+	pacer.updateMode()
 	pacer.mutex.Unlock()
 	pacer.RunTick(func() {
 		for _, task := range tasks {

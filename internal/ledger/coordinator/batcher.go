@@ -150,8 +150,12 @@ func (batch *shardBatch) deliverResults(err error) {
 	}
 }
 
-// AddTask implements [BatchEnvironment].
-func (environment nodeEnvironment) AddTask(task func()) { environment.GetPacer().AddTask(task) }
+// AddTask implements [BatchEnvironment]. It waits for two ticks, because a batch costs a log entry on nearly every shard,
+// and the later steps only one in each decision group.
+func (environment nodeEnvironment) AddTask(task func()) {
+	pacer := environment.GetPacer()
+	pacer.AddTask(func() { pacer.AddTask(task) })
+}
 
 // RunAndWait implements [BatchEnvironment]. The timeout of the calls bounds it.
 func (nodeEnvironment) RunAndWait(_ context.Context, start func(done func())) {

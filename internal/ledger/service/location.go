@@ -8,6 +8,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/locator"
+	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
@@ -69,6 +70,6 @@ func (service *Service) getLocator(group sharding.GroupID) *locator.Locator {
 }
 
 func (service *Service) readLocations(ctx context.Context, names []string) ([]*pomonav1.StudyLocation, error) {
-	readStudy := func(name string) (*pomonav1.Study, error) { return service.readStudy(ctx, name) }
+	readStudy := func(name string) (*pomonav1.Study, error) { return service.readStudy(router.WithPacing(ctx), name) }
 	return locator.ReadEachStudy(names, readStudy), nil
 }

@@ -11,26 +11,47 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
+// listNodesWithSequenceGrants returns a client for each node, after a burst of transactions on the last patients that makes
+// each node ask each decision group for sequence numbers.
+func (f *fixture) listNodesWithSequenceGrants() (nodes []*ledgerclient.Client) {
+	for _, nodeID := range f.ListNodeIDs() {
+		nodes = append(nodes, f.NewClient("operator/admin", nodeID))
+	}
+	var running sync.WaitGroup
+	for number := range 60 {
+		running.Go(func() {
+			key, node := fmt.Sprint("first-", number), nodes[number%len(nodes)]
+			testutil.Must(node.ReserveBudget(f.ctx, newReserveRequest(key, selectIndexes(f.indexes[patientCount-1-number]))))
+			testutil.Must(node.ReleaseBudget(f.ctx, &pomonav1.ReleaseBudgetRequest{Key: key}))
+		})
+	}
+	running.Wait()
+	return nodes
+}
+
+func TestSmallTransactionsOfABatchKeepTheFloor(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallTopology)
+	// The allowance covers three charges, and its upper half only one.
+	testutil.Must(f.operator.UpdatePolicy(f.ctx, &pomonav1.UpdatePolicyRequest{Name: "standard", TransactionFloor: new(0.5)}))
+	node, request := f.listNodesWithSequenceGrants()[0], &pomonav1.BatchTransactionsRequest{}
+	for number := range 8 {
+		request.Calls = append(request.Calls, newReserveCall(fmt.Sprint("key-", number), f.indexes[:3]...))
+	}
+	testutil.Must(node.BatchTransactions(f.ctx, request))
+	for position := range 3 {
+		f.checkBudget(position, 0, costUnits)
+	}
+}
+
 // Each transaction is sent to every node at once, so its tries reserve under different granted sequence numbers.
 func TestConcurrentTriesOfSmallTransactionsUseEachAllowanceOnce(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallTopology)
 	const namedCount = 6
 	transactionCount := int(capacityUnits / costUnits)
-	var nodes []*ledgerclient.Client
-	for _, nodeID := range f.ListNodeIDs() {
-		nodes = append(nodes, f.NewClient("operator/admin", nodeID))
-	}
-	// A burst makes each node ask each decision group for a grant.
+	nodes := f.listNodesWithSequenceGrants()
 	var running sync.WaitGroup
-	for number := range 60 {
-		running.Go(func() {
-			key, node := fmt.Sprint("first-", number), nodes[number%len(nodes)]
-			testutil.Must(node.ReserveBudget(f.ctx, newReserveRequest(key, selectIndexes(f.indexes[namedCount+number]))))
-			testutil.Must(node.ReleaseBudget(f.ctx, &pomonav1.ReleaseBudgetRequest{Key: key}))
-		})
-	}
-	running.Wait()
 	var admittedCount atomic.Uint64
 	for number := range transactionCount + 1 {
 		// A try that lost to another may hold allowance until its release is settled.

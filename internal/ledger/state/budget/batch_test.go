@@ -15,7 +15,7 @@ import (
 func TestBatchKeepsEveryFieldOfADirectReserve(t *testing.T) {
 	roundFields := []protoreflect.Name{"study", "stores_delta", "patient_set_delta", "base_sha256", "counts_exhausted", "exhausted_count"}
 	command := &statev1.Reserve{
-		Id: &statev1.HoldID{DecisionGroup: 3, Sequence: 9}, CostUnits: []uint64{1, 2}, PatientSet: []byte("set"),
+		Id: &statev1.HoldID{DecisionGroup: 3, Sequence: 9}, CostUnits: []uint64{1, 2}, FloorUnits: []uint64{5}, PatientSet: []byte("set"),
 		TransactionDigest: make([]byte, TransactionDigestSize), Speculative: true,
 	}
 	fields := command.ProtoReflect().Descriptor().Fields()
@@ -32,7 +32,7 @@ func TestBatchKeepsEveryFieldOfADirectReserve(t *testing.T) {
 	if expanded, err := ExpandBatch(&batch); err != nil || len(expanded) != 2 || !proto.Equal(&expanded[0], other) || !proto.Equal(&expanded[1], command) {
 		t.Errorf("batch {%v} does not expand to {%v} and {%v}; error is %v", &batch, other, command, err)
 	}
-	for _, different := range []*statev1.Reserve{{CostUnits: []uint64{1, 3}}} {
+	for _, different := range []*statev1.Reserve{{CostUnits: command.CostUnits}, {FloorUnits: command.FloorUnits}} {
 		if HaveEqualTerms(batch.Terms, different) {
 			t.Errorf("{%v} can join a batch with the terms {%v}", different, batch.Terms)
 		}

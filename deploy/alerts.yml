@@ -62,7 +62,11 @@ groups:
           unless on (group) group:pomona_replica_leader:max{pomona_deployment=""} == 1
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.group }} has no leader"}
+        annotations:
+          summary: "{{ $labels.group }} has no leader"
+          description: >-
+            Start the ledger nodes that 'pomona status' names. If they will never run again,
+            run the command that it prints: 'pomona node excuse ID... --fenced'.
 
       - alert: PomonaReplicaInactive
         expr: group:pomona_group_inactive_replicas:max > 0

@@ -12,7 +12,9 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/tools/provision"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 func (app *application) newDeploymentInitCommand() *cobra.Command {
@@ -74,8 +76,8 @@ suits only tests, so it needs --insecure-test-keys unless every host is a loopba
 				slog.Warn("every round will depend on one archive location, which all ledger nodes must share; list two in archive_locations",
 					"location", locations[0])
 			}
-			if zone, found := inventory.FindZoneWithQuorum(); found {
-				slog.Warn("losing one zone can stop the ledger; spread the ledger nodes over at least three zones", "zone", zone)
+			if err := warnOfZones(directory, inventory); err != nil {
+				return err
 			}
 			return app.printResult(inventory, func(writer io.Writer) { printInventory(writer, directory, inventory) })
 		},
@@ -107,6 +109,32 @@ func readOperator(manifestPath, authorityKeyPath string) (*identity.Deployment, 
 		ManifestStore: identity.NewManifestStore(manifest),
 		Authorities:   map[string]*identity.Authority{"": authority},
 	}, nil
+}
+
+// warnOfZones says which zone's loss would stop the deployment. Only a test deployment's inventory has the trustees.
+func warnOfZones(directory string, inventory *provision.Inventory) error {
+	if zone, found := inventory.FindZoneWithQuorum(); found {
+		slog.Warn("losing one zone can stop the ledger; spread the ledger nodes over at least three zones", "zone", zone)
+	}
+	manifest, err := config.ReadManifest(filepath.Join(directory, provision.ManifestFileName))
+	if err != nil {
+		return err
+	}
+	committee, err := secagg.NewCommittee(manifest)
+	if err != nil {
+		return err
+	}
+	zonesByTrustee := map[string][]string{}
+	for _, server := range inventory.ListServers(identity.RoleTrustee) {
+		zonesByTrustee[server.Hospital] = append(zonesByTrustee[server.Hospital], server.Zone)
+	}
+	locations := convertAll(inventory.ArchiveLocations, func(name string) health.ArchiveLocation {
+		return health.ArchiveLocation{Name: name, Zone: inventory.ArchiveZones[name]}
+	})
+	for _, warning := range slices.Concat(health.CheckTrusteeZones(zonesByTrustee, committee.GetQuorum()), health.CheckArchiveZones(locations)) {
+		slog.Warn(warning)
+	}
+	return nil
 }
 
 func printInventory(writer io.Writer, directory string, inventory *provision.Inventory) {

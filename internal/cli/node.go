@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -158,40 +159,44 @@ func (app *application) completeUpdateCommand(
 func (app *application) newNodeExcuseCommand() *cobra.Command {
 	var isFenced bool
 	command := &cobra.Command{
-		Use:   "excuse ID --fenced",
-		Short: "Let replicas recover without a node that is lost for good",
-		Long: `Let replicas recover without a node that is lost for good. Use it only when 'pomona status'
-shows a group with no leader whose replicas await that node, and then replace the node.
+		Use:   "excuse ID... --fenced",
+		Short: "Let groups resume without nodes that are lost for good",
+		Long: `Let groups resume without nodes that are lost for good. Use it only when 'pomona status'
+names this command, and then replace the nodes.
 
-Fence the node first: destroy it or its keys, so that it never runs again. If it does, or if the
+Fence each node first: destroy it or its keys, so that it never runs again. If it does, or if the
 waiting replicas have lost data too, committed charges can be lost.
 
-An excuse that leaves a group without a majority is refused. A node keeps an excuse until its process exits.`,
-		Args: requireArguments("ID"),
+An excuse cannot be undone: every node stores it, and ignores the excused node from then on.
+One that leaves a group without a majority is refused.`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
-			nodeID, err := parseNodeID(arguments[0])
+			nodeIDs, err := parseAll(arguments, parseNodeID)
 			if err != nil {
 				return err
 			}
 			if !isFenced {
-				return newUsageError("--fenced is not set; set it to confirm that node %d will never run again", nodeID)
+				return newUsageError("--fenced is not set; set it to confirm that nodes %v will never run again", nodeIDs)
 			}
-			response, err := session.ExcuseNode(ctx, &pomonav1.ExcuseNodeRequest{NodeId: nodeID})
-			if err != nil {
-				return err
+			var response *pomonav1.ExcuseNodeResponse
+			for index, nodeID := range nodeIDs {
+				if response, err = session.ExcuseNode(ctx, &pomonav1.ExcuseNodeRequest{NodeId: nodeID}); err != nil && index > 0 {
+					return fmt.Errorf("nodes %v are excused, but not node %d: %w", nodeIDs[:index], nodeID, err)
+				} else if err != nil {
+					return err
+				}
 			}
-			result := map[string][]uint64{
-				"informed_node_ids":    response.InformedNodeIds,
-				"unreachable_node_ids": append([]uint64{}, response.UnreachableNodeIds...),
-			}
+			unreachableIDs := slices.DeleteFunc(append([]uint64{}, response.UnreachableNodeIds...),
+				func(nodeID uint64) bool { return slices.Contains(nodeIDs, nodeID) })
+			result := map[string][]uint64{"informed_node_ids": response.InformedNodeIds, "unreachable_node_ids": unreachableIDs}
 			return app.printResult(result, func(writer io.Writer) {
-				fmt.Fprintf(writer, "Nodes %v excuse node %d. Replace it with 'pomona node replace'.\n", response.InformedNodeIds, nodeID)
-				if len(response.UnreachableNodeIds) > 0 {
-					fmt.Fprintf(writer, "Nodes %v did not answer. Repeat this command when they run.\n", response.UnreachableNodeIds)
+				fmt.Fprintf(writer, "Nodes %v excuse nodes %v. Replace those with 'pomona node replace'.\n", response.InformedNodeIds, nodeIDs)
+				if len(unreachableIDs) > 0 {
+					fmt.Fprintf(writer, "Nodes %v did not answer. They learn of it from their peers once the cluster version is 4.\n", unreachableIDs)
 				}
 			})
 		}),
 	}
-	command.Flags().BoolVar(&isFenced, "fenced", false, "confirm that the node will never run again")
+	command.Flags().BoolVar(&isFenced, "fenced", false, "confirm that the nodes will never run again")
 	return command
 }

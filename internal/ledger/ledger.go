@@ -83,6 +83,7 @@ const (
 	layoutFileName    = "layout.toml"
 	placementFileName = "placement.cache"
 	policiesFileName  = "policies.cache"
+	excusesFileName   = "excuses.cache"
 )
 
 // Run serves until ctx ends, and then returns nil. It returns an error at once
@@ -193,7 +194,10 @@ func runNode(
 		Stopping:   ctx.Done(),
 		CheckPeer:  guard.CheckPeer,
 		ReadClock:  readClock,
+
+		ReplacementDelay: configuration.Ledger.GetReplacementDelay(),
 	}
+	members.LoadExcuses(filepath.Join(configuration.Server.DataDirectory, excusesFileName))
 	manifests := manifestexchange.New(configuration, groups, placements, logger)
 	running.Go(func() { manifests.Run(backgroundCtx) })
 

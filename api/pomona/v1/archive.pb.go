@@ -357,7 +357,9 @@ type ArchiveLocationStatus struct {
 	// The age of the node's oldest write that the location lacks, or zero.
 	LagMs uint64 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// The location's latest failure. Empty if it works.
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// From the node's configuration. Empty for a location outside all zones.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,13 @@ func (x *ArchiveLocationStatus) GetError() string {
 	return ""
 }
 
+func (x *ArchiveLocationStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_pomona_v1_archive_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_archive_proto_rawDesc = "" +
@@ -440,11 +449,12 @@ const file_pomona_v1_archive_proto_rawDesc = "" +
 	"\tlocations\x18\x01 \x03(\v2 .pomona.v1.ArchiveLocationStatusR\tlocations\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x124\n" +
 	"\x16incomplete_group_count\x18\x03 \x01(\rR\x14incompleteGroupCount\x12:\n" +
-	"\x19is_configuration_outdated\x18\x04 \x01(\bR\x17isConfigurationOutdated\"X\n" +
+	"\x19is_configuration_outdated\x18\x04 \x01(\bR\x17isConfigurationOutdated\"l\n" +
 	"\x15ArchiveLocationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05errorB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zoneB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
 var (
 	file_pomona_v1_archive_proto_rawDescOnce sync.Once

@@ -136,7 +136,9 @@ type TrusteeProcessHealth struct {
 	Trustee string                 `protobuf:"bytes,1,opt,name=trustee,proto3" json:"trustee,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Why the process cannot take part in a round. Empty if it can.
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Empty if the process has none, or did not answer.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *TrusteeProcessHealth) GetAddress() string {
 func (x *TrusteeProcessHealth) GetError() string {
 	if x != nil {
 		return x.Error
+	}
+	return ""
+}
+
+func (x *TrusteeProcessHealth) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -364,11 +373,12 @@ const file_pomona_v1_health_proto_rawDesc = "" +
 	"\x11trustee_processes\x18\x01 \x03(\v2\x1f.pomona.v1.TrusteeProcessHealthR\x10trusteeProcesses\x12%\n" +
 	"\x0etrustee_quorum\x18\x02 \x01(\rR\rtrusteeQuorum\x126\n" +
 	"\x17available_trustee_count\x18\x03 \x01(\rR\x15availableTrusteeCount\x120\n" +
-	"\tshed_work\x18\x04 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\"`\n" +
+	"\tshed_work\x18\x04 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\"t\n" +
 	"\x14TrusteeProcessHealth\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\x96\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x96\x01\n" +
 	"\x10AggregatorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

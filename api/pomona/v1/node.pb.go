@@ -318,9 +318,9 @@ func (x *ExcuseNodeRequest) GetNodeId() uint64 {
 
 type ExcuseNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The nodes that excuse it, each until its process exits.
+	// The nodes that excuse it, for good.
 	InformedNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=informed_node_ids,json=informedNodeIds,proto3" json:"informed_node_ids,omitempty"`
-	// The other nodes.
+	// The other nodes, which learn of the excuse from their peers.
 	UnreachableNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=unreachable_node_ids,json=unreachableNodeIds,proto3" json:"unreachable_node_ids,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -484,6 +484,8 @@ type NodeStatus struct {
 	Zone      string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Reachable bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	State     NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=pomona.v1.NodeState" json:"state,omitempty"`
+	// The answering node ignores this one, because the operator has excused it.
+	Excused bool `protobuf:"varint,8,opt,name=excused,proto3" json:"excused,omitempty"`
 	// The most frequent first.
 	ShedWork []*ShedWork `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
 	// The version of the node's binary. Zero means 1 if the node is reachable.
@@ -557,6 +559,13 @@ func (x *NodeStatus) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_UNSPECIFIED
+}
+
+func (x *NodeStatus) GetExcused() bool {
+	if x != nil {
+		return x.Excused
+	}
+	return false
 }
 
 func (x *NodeStatus) GetShedWork() []*ShedWork {
@@ -719,7 +728,9 @@ type ReplicaStatus struct {
 	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The replica has stopped, because a majority of its group has another state.
 	// It also counts as recovering, since it does not vote.
-	Diverged      bool `protobuf:"varint,8,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged bool `protobuf:"varint,8,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The voters that this replica counts in no quorum until a leader readmits them.
+	AbsentNodeIds []uint64 `protobuf:"varint,9,rep,packed,name=absent_node_ids,json=absentNodeIds,proto3" json:"absent_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +821,13 @@ func (x *ReplicaStatus) GetDiverged() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetAbsentNodeIds() []uint64 {
+	if x != nil {
+		return x.AbsentNodeIds
+	}
+	return nil
+}
+
 var File_pomona_v1_status_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_status_proto_rawDesc = "" +
@@ -843,14 +861,15 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\rServerVersion\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\x9e\x02\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xb8\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12*\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x120\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x12\x18\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\x120\n" +
 	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x126\n" +
 	"\aarchive\x182 \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"\xb9\x03\n" +
@@ -865,7 +884,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x18unsettled_decision_count\x18\b \x01(\x04R\x16unsettledDecisionCount\x12 \n" +
 	"\vaggregators\x18\t \x03(\tR\vaggregators\x12%\n" +
 	"\x0eblocked_shards\x18\n" +
-	" \x03(\rR\rblockedShards\"\x85\x02\n" +
+	" \x03(\rR\rblockedShards\"\xad\x02\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
@@ -876,7 +895,8 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\x10awaited_node_ids\x18\x06 \x03(\x04R\x0eawaitedNodeIds\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x1a\n" +
-	"\bdiverged\x18\b \x01(\bR\bdiverged*u\n" +
+	"\bdiverged\x18\b \x01(\bR\bdiverged\x12&\n" +
+	"\x0fabsent_node_ids\x18\t \x03(\x04R\rabsentNodeIds*u\n" +
 	"\tGroupKind\x12\x1a\n" +
 	"\x16GROUP_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12GROUP_KIND_CATALOG\x10\x01\x12\x1b\n" +

@@ -72,6 +72,8 @@ type GetNonceResponse struct {
 	Nonce []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// With check_health: the committee of the trustee's current manifest. Empty before version 3.
 	CommitteeHash []byte `protobuf:"bytes,2,opt,name=committee_hash,json=committeeHash,proto3" json:"committee_hash,omitempty"`
+	// The zone of the process's configuration, or empty.
+	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *GetNonceResponse) GetCommitteeHash() []byte {
 		return x.CommitteeHash
 	}
 	return nil
+}
+
+func (x *GetNonceResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type AddClientKeysRequest struct {
@@ -473,10 +482,11 @@ const file_pomona_v1_trustee_proto_rawDesc = "" +
 	"\n" +
 	"\x17pomona/v1/trustee.proto\x12\tpomona.v1\x1a\x17pomona/v1/outcome.proto\"4\n" +
 	"\x0fGetNonceRequest\x12!\n" +
-	"\fcheck_health\x18\x01 \x01(\bR\vcheckHealth\"O\n" +
+	"\fcheck_health\x18\x01 \x01(\bR\vcheckHealth\"c\n" +
 	"\x10GetNonceResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12%\n" +
-	"\x0ecommittee_hash\x18\x02 \x01(\fR\rcommitteeHash\"O\n" +
+	"\x0ecommittee_hash\x18\x02 \x01(\fR\rcommitteeHash\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"O\n" +
 	"\x14AddClientKeysRequest\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x1f\n" +
 	"\vsigned_keys\x18\x02 \x03(\fR\n" +

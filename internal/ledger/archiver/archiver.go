@@ -16,6 +16,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -208,7 +209,13 @@ func (archiver *Archiver) GetStatus() *pomonav1.NodeArchiveStatus {
 	now := time.Now()
 	status.IsConfigurationOutdated = len(archiver.locations) > 0
 	for _, location := range archiver.locations {
-		status.Locations = append(status.Locations, location.getStatus(now))
+		locationStatus := location.getStatus(now)
+		for name, zone := range archiver.configuration.Ledger.Archive.Zones {
+			if filepath.Clean(archiver.resolveName(name)) == filepath.Clean(archiver.resolveName(location.Name)) {
+				locationStatus.Zone = zone
+			}
+		}
+		status.Locations = append(status.Locations, locationStatus)
 		status.IsConfigurationOutdated = status.IsConfigurationOutdated && !archiver.isConfigured(location.Name)
 	}
 	if err := archiver.findOutageLocked(now); err != nil {

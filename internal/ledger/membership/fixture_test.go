@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -44,13 +45,25 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, standbyNodeCount int) *fixture {
-	cluster := clustertest.Start(t, localcluster.Options{Topology: localcluster.Topology{
-		StandbyNodeCount: standbyNodeCount, ShardCount: 2, DecisionGroupCount: 2, AggregatorCount: localcluster.NoAggregators,
-	}})
+	return startConfiguredFixture(t, localcluster.Topology{StandbyNodeCount: standbyNodeCount}, nil)
+}
+
+// startConfiguredFixture adds the result of formatSetting, unless that is nil, to the [ledger] table of each node.
+func startConfiguredFixture(t *testing.T, topology localcluster.Topology, formatSetting func(node *localcluster.Process) string) *fixture {
+	topology.ShardCount, topology.DecisionGroupCount, topology.AggregatorCount = 2, 2, localcluster.NoAggregators
+	cluster := clustertest.Start(t, localcluster.Options{Topology: topology})
 	f := &fixture{
 		Cluster: cluster,
 		t:       t,
-		ledger:  ledgerclient.New(clustertest.LoadConfig(t, cluster, "admin").NewDialer(), cluster.ListLedgerAddresses()[:3]),
+		ledger:  ledgerclient.New(clustertest.LoadConfig(t, cluster, "admin").NewDialer(), cluster.ListLedgerAddresses()[:max(3, topology.LedgerNodeCount)]),
+	}
+	if formatSetting != nil {
+		for _, node := range cluster.LedgerNodes {
+			text := strings.Replace(string(testutil.Must(os.ReadFile(node.ConfigPath))), "[ledger]\n", "[ledger]\n"+formatSetting(node)+"\n", 1)
+			f.requireSuccess(os.WriteFile(node.ConfigPath, []byte(text), 0o600))
+			f.requireSuccess(node.Restart())
+		}
+		f.waitForStatus(ledgerclient.CheckRecovered)
 	}
 	t.Cleanup(f.ledger.Close)
 	for _, trustee := range cluster.Trustees {

@@ -4,9 +4,11 @@
 //	replicas.go  every node runs the replicas that the placement gives it
 //	move.go      each group's leader makes its Raft members match the placement,
 //	             and the catalog's leader plans the next moves
-//	operator.go  the operator's calls
+//	replace.go   the catalog's leader replaces the nodes that stay unreachable
+//	operator.go  the operator's changes of the nodes
+//	excuse.go    the operator's excuses, which every node stores and passes on
 //
-// No step keeps state outside the catalog and the Raft groups, and each can be
+// No move keeps state outside the catalog and the Raft groups, and each step can be
 // repeated, so a successor continues after a crash at any point.
 package membership
 
@@ -30,7 +32,7 @@ const (
 	retryInterval = 200 * time.Millisecond
 )
 
-// Manager is one node's part in membership. All fields are required.
+// Manager is one node's part in membership. All exported fields are required, and so is [Manager.LoadExcuses].
 type Manager struct {
 	NodeID     uint64
 	Host       *replication.Host
@@ -45,6 +47,10 @@ type Manager struct {
 	Stopping <-chan struct{}
 	// ReadClock is the time source of the decision groups' logical clocks.
 	ReadClock func() time.Time
+	// ReplacementDelay is how long a node must be unreachable before its replicas move to others.
+	ReplacementDelay time.Duration
+
+	excuses excuses
 }
 
 // Run works until ctx ends.

@@ -49,11 +49,8 @@ func TestExcuseLostNodeAfterPowerLoss(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)
 	f.checkCommand(1, "expected a node that will never run again", "node", "excuse", "3", "--fenced")
-	for nodeID := 1; nodeID <= 3; nodeID++ {
-		f.requireSuccess(f.getNode(nodeID).Kill())
-	}
-	f.requireSuccess(f.getNode(1).Start())
-	f.requireSuccess(f.getNode(2).Start())
+	f.killNodes(1, 2, 3)
+	f.startNodes(1, 2)
 	f.waitForStatus(func(status *pomonav1.GetStatusResponse) error {
 		for _, group := range status.Groups {
 			if !slices.Equal(group.Replicas[0].AwaitedNodeIds, []uint64{3}) ||
@@ -64,8 +61,15 @@ func TestExcuseLostNodeAfterPowerLoss(t *testing.T) {
 		return nil
 	})
 	f.checkCommand(1, "The replica of shard 1 on node 2 is recovering, and awaits nodes [3].", "status")
+	f.checkCommand(1, "run 'pomona node excuse 3 --fenced'", "status")
 	f.checkCommand(2, "--fenced is not set", "node", "excuse", "3")
-	f.checkCommand(0, "Nodes [1 2", "node", "excuse", "3", "--fenced")
+
+	// Node 2 misses the excuse, and node 1 restarts before it can pass it on.
+	f.killNodes(2, 4)
+	f.checkCommand(0, "Nodes [1] excuse", "node", "excuse", "3", "--fenced")
+	f.killNodes(1)
+	f.startNodes(1, 2, 4)
+	f.waitForCommits()
 	f.checkCommand(0, "The replicas have moved.", "node", "replace", "3", f.formatNode(4))
 	f.waitForReplicas(1, 2, 4)
 	f.checkCharges()

@@ -20,19 +20,11 @@ func (manager *Manager) runPlanner(ctx context.Context, _ sharding.GroupID, _ ui
 	for isInitialized := false; ctx.Err() == nil; {
 		current, changed := manager.Placements.WatchPlacement()
 		var command *statev1.CatalogCommand
-		var retry <-chan time.Time
+		retry := time.After(surveyInterval)
 		if !isInitialized && current.Version > 0 {
 			command = &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_InitializePlacement{InitializePlacement: current}}
-		} else if current.Rebalancing {
-			retry = time.After(surveyInterval)
-			plan := placement.PlanMoves(current, manager.listUnreachableNodes(ctx, &known)...)
-			if len(plan) > 0 || !slices.ContainsFunc(current.Groups, placement.IsMoving) {
-				command = &statev1.CatalogCommand{
-					Operation: &statev1.CatalogCommand_ApplyPlan{ApplyPlan: &statev1.ApplyPlan{BaseVersion: current.Version, Groups: plan}},
-				}
-			}
 		} else {
-			known = reachability{}
+			command = manager.planNextCommand(ctx, current, manager.findOutages(ctx, &known, current.Rebalancing))
 		}
 		if command != nil {
 			_, err := manager.proposeChange(ctx, command)
@@ -44,6 +36,22 @@ func (manager *Manager) runPlanner(ctx context.Context, _ sharding.GroupID, _ ui
 		case <-retry:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// planNextCommand returns nil if the placement must not change now.
+func (manager *Manager) planNextCommand(ctx context.Context, current *statev1.Placement, outages placement.Outages) *statev1.CatalogCommand {
+	if current.Rebalancing {
+		if plan := placement.PlanMoves(current, outages); len(plan) > 0 || !slices.ContainsFunc(current.Groups, placement.IsMoving) {
+			return newPlanCommand(current, plan)
+		}
+	}
+	return manager.planReplacement(ctx, current, outages)
+}
+
+func newPlanCommand(current *statev1.Placement, plan []*statev1.GroupPlacement) *statev1.CatalogCommand {
+	return &statev1.CatalogCommand{
+		Operation: &statev1.CatalogCommand_ApplyPlan{ApplyPlan: &statev1.ApplyPlan{BaseVersion: current.Version, Groups: plan}},
 	}
 }
 

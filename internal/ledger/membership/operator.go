@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +14,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
-	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -113,68 +111,6 @@ func (manager *Manager) checkNode(ctx context.Context, node *pomonav1.LedgerNode
 	}
 	if layout := (sharding.Layout{ShardCount: int(response.ShardCount), DecisionGroupCount: int(response.DecisionGroupCount)}); layout != manager.Router.GetLayout() {
 		return apierror.New(apierror.InvalidArgument, "node %d has layout %+v, expected %+v", node.Id, layout, manager.Router.GetLayout())
-	}
-	return nil
-}
-
-// ExcuseNode implements LedgerService.ExcuseNode.
-func (manager *Manager) ExcuseNode(ctx context.Context, request *pomonav1.ExcuseNodeRequest) (*pomonav1.ExcuseNodeResponse, error) {
-	lost, found := manager.Placements.FindNode(request.NodeId)
-	if !found {
-		return nil, apierror.New(apierror.NotFound, "node %d is not in the cluster", request.NodeId)
-	}
-	if _, err := manager.describeNode(ctx, lost); err == nil || lost.Id == manager.NodeID {
-		return nil, apierror.New(apierror.InvalidArgument, "node %d answers at %s, expected a node that will never run again",
-			lost.Id, lost.Address)
-	}
-	if err := manager.excuseLocally(ctx, lost.Id); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	response := &pomonav1.ExcuseNodeResponse{InformedNodeIds: []uint64{manager.NodeID}}
-	var mutex sync.Mutex
-	manager.Router.CallEachPeer(func(peer *router.Peer) {
-		if peer.NodeID == lost.Id {
-			return
-		}
-		_, err := peer.ExcusePeer(ctx, &peerv1.ExcusePeerRequest{NodeId: lost.Id})
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err == nil {
-			response.InformedNodeIds = append(response.InformedNodeIds, peer.NodeID)
-		} else {
-			response.UnreachableNodeIds = append(response.UnreachableNodeIds, peer.NodeID)
-		}
-	})
-	slices.Sort(response.InformedNodeIds)
-	slices.Sort(response.UnreachableNodeIds)
-	return response, nil
-}
-
-// ExcusePeer implements PeerService.ExcusePeer.
-func (manager *Manager) ExcusePeer(ctx context.Context, request *peerv1.ExcusePeerRequest) (*peerv1.ExcusePeerResponse, error) {
-	return &peerv1.ExcusePeerResponse{}, manager.excuseLocally(ctx, request.NodeId)
-}
-
-// excuseLocally refuses an excuse that would leave a group of this node's placement without a majority.
-func (manager *Manager) excuseLocally(ctx context.Context, nodeID uint64) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	for _, group := range manager.Placements.GetPlacement().Groups {
-		excusedIDs := slices.DeleteFunc(slices.Clone(group.Voters), func(voterID uint64) bool {
-			return voterID != nodeID && !manager.Host.IsExcused(voterID)
-		})
-		if slices.Contains(excusedIDs, nodeID) && 2*len(excusedIDs) >= len(group.Voters) {
-			return apierror.New(apierror.InvalidArgument,
-				"%s has the voters %v at node %d, and those that remain without the excused nodes %v are no majority, "+
-					"so they may lack committed charges: start the other nodes with their disks, or restore the ledger from its archive",
-				sharding.GroupID(group.GroupId), group.Voters, manager.NodeID, excusedIDs)
-		}
-	}
-	if err := manager.Host.ExcusePeer(nodeID); err != nil {
-		return apierror.New(apierror.InvalidArgument, "%v", err)
 	}
 	return nil
 }

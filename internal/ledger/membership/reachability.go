@@ -2,29 +2,39 @@ package membership
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 )
 
 const (
 	// A node that answers no survey for unreachableDelay gets no replica that another node can take. A restart is shorter.
 	unreachableDelay = 10 * time.Second
-	surveyInterval   = 2 * time.Second
+	// surveyInterval applies while replicas move, and idleSurveyInterval otherwise.
+	surveyInterval     = 2 * time.Second
+	idleSurveyInterval = 10 * time.Second
 )
 
-// reachability is what the catalog's leader knows of the nodes while replicas move. Only the planner's goroutine uses it.
+// reachability is what the catalog's leader knows of the nodes. Only the planner's goroutine uses it.
 type reachability struct {
 	// failureTimes has the time of the first survey that each node has missed since its last answer.
-	failureTimes   map[uint64]time.Time
-	nextSurveyTime time.Time
+	failureTimes map[uint64]time.Time
+	// surveyTime is when the last survey ended.
+	surveyTime time.Time
 }
 
-// listUnreachableNodes surveys the nodes if that is due. The first call only starts the interval, so that a short
-// rebalancing needs no survey.
-func (manager *Manager) listUnreachableNodes(ctx context.Context, known *reachability) (nodeIDs []uint64) {
-	if now := time.Now(); known.nextSurveyTime.IsZero() {
-		known.nextSurveyTime = now.Add(surveyInterval)
-	} else if now.After(known.nextSurveyTime) {
+// findOutages surveys the nodes if that is due. The first call only starts the interval. A node's outage lasts
+// from the first survey that it missed to the last one, so a new leader of the catalog counts from zero.
+func (manager *Manager) findOutages(ctx context.Context, known *reachability, isRebalancing bool) (outages placement.Outages) {
+	interval := min(idleSurveyInterval, manager.ReplacementDelay/2)
+	if isRebalancing {
+		interval = surveyInterval
+	}
+	if now := time.Now(); known.surveyTime.IsZero() {
+		known.surveyTime = now
+	} else if now.Sub(known.surveyTime) >= interval {
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 		defer cancel()
 		descriptions, failureTimes := manager.Router.SurveyNodes(ctx), map[uint64]time.Time{}
@@ -35,13 +45,15 @@ func (manager *Manager) listUnreachableNodes(ctx context.Context, known *reachab
 				failureTimes[node.Id] = now
 			}
 		}
-		known.failureTimes, known.nextSurveyTime = failureTimes, time.Now().Add(surveyInterval)
+		known.failureTimes, known.surveyTime = failureTimes, time.Now()
 	}
-	for nodeID, failureTime := range known.failureTimes {
-		if time.Since(failureTime) >= unreachableDelay {
-			nodeIDs = append(nodeIDs, nodeID)
+	for _, nodeID := range slices.Sorted(maps.Keys(known.failureTimes)) {
+		switch duration := known.surveyTime.Sub(known.failureTimes[nodeID]); {
+		case duration >= manager.ReplacementDelay:
+			outages.DeadIDs = append(outages.DeadIDs, nodeID)
+		case duration >= unreachableDelay:
+			outages.UnreachableIDs = append(outages.UnreachableIDs, nodeID)
 		}
 	}
-	slices.Sort(nodeIDs)
-	return nodeIDs
+	return outages
 }

@@ -105,7 +105,7 @@ func (manager *Manager) watchRandomPeers(ctx context.Context) {
 
 // pollPeer ignores a failure, which the next poll repairs.
 func (manager *Manager) pollPeer(ctx context.Context, peer *router.Peer) {
-	request := &peerv1.WatchCatalogRequest{PlacementVersion: manager.Placements.GetPlacement().Version}
+	request := &peerv1.WatchCatalogRequest{PlacementVersion: manager.Placements.GetPlacement().Version, ExcusedNodeIds: manager.listKnownExcuses()}
 	policies, _ := manager.Policies.WatchPolicies()
 	request.PolicyCount = uint32(len(policies))
 	request.PolicyUpdateCount = policycache.ComputeVersion(policies) - uint64(len(policies))
@@ -119,6 +119,7 @@ func (manager *Manager) pollPeer(ctx context.Context, peer *router.Peer) {
 	}
 	if err == nil {
 		manager.mergeCatalog(response.Placement, response.Policies)
+		manager.adoptExcuses(ctx, response.ExcusedNodeIds)
 	} else if connect.CodeOf(err) == connect.CodePermissionDenied {
 		manager.CheckPeer(ctx, peer.NodeID)
 	}
@@ -143,7 +144,8 @@ func (manager *Manager) WatchCatalog(ctx context.Context, request *peerv1.WatchC
 		if policycache.ComputeVersion(policies) > uint64(request.PolicyCount)+request.PolicyUpdateCount {
 			response.Policies = policies
 		}
-		if current.Version == 0 || current.Version != request.PlacementVersion || response.Policies != nil {
+		response.ExcusedNodeIds = manager.listExcusesBeyond(request.ExcusedNodeIds)
+		if current.Version == 0 || current.Version != request.PlacementVersion || response.Policies != nil || len(response.ExcusedNodeIds) > 0 {
 			return response, nil
 		}
 		select {

@@ -214,9 +214,8 @@ func applyPlan(next *statev1.Placement, plan *statev1.ApplyPlan) *pomonav1.Error
 		group.Leaving = slices.DeleteFunc(ListHosts(group), func(nodeID uint64) bool { return slices.Contains(planned.Voters, nodeID) })
 		group.Voters = slices.Clone(planned.Voters)
 	}
-	if len(plan.GetGroups()) == 0 && !slices.ContainsFunc(next.Groups, IsMoving) {
-		next.Rebalancing = false
-	}
+	// The replacement of a dead node starts a rebalancing with a plan. Before cluster version 4, every plan came during one.
+	next.Rebalancing = len(plan.GetGroups()) > 0 || slices.ContainsFunc(next.Groups, IsMoving)
 	return nil
 }
 

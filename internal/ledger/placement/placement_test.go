@@ -110,7 +110,7 @@ func (model *model) applyPlan(baseVersion uint64, groups []*statev1.GroupPlaceme
 }
 
 func (model *model) planMoves() {
-	if err := model.applyPlan(model.current.Version, PlanMoves(model.current)); err != nil {
+	if err := model.applyPlan(model.current.Version, PlanMoves(model.current, Outages{})); err != nil {
 		model.t.Fatalf("the plan was rejected: %v", err)
 	}
 }
@@ -244,7 +244,7 @@ func TestRemovalFinishesWhileAnotherNodeIsUnreachable(t *testing.T) {
 		model.updateNodes(&statev1.UpdateNodes{RemovedNodeIds: []uint64{1}})
 		model.planMoves()
 		for planCount := 0; model.current.Rebalancing; planCount++ {
-			if err := model.applyPlan(model.current.Version, PlanMoves(model.current, unreachableID)); err != nil || planCount == 100 {
+			if err := model.applyPlan(model.current.Version, PlanMoves(model.current, Outages{UnreachableIDs: []uint64{unreachableID}})); err != nil || planCount == 100 {
 				t.Fatalf("plan %d returned %v for the placement %v", planCount, err, model.current)
 			}
 			for _, group := range model.current.Groups {
@@ -263,7 +263,7 @@ func TestUnreachableNodeIsAwaitedIfNoOtherCanTakeReplica(t *testing.T) {
 	model := newModel(t, 4, 1, 3, sharding.Layout{ShardCount: 2, DecisionGroupCount: 1})
 	model.updateNodes(&statev1.UpdateNodes{RemovedNodeIds: []uint64{1}})
 	for range 3 {
-		model.applyPlan(model.current.Version, PlanMoves(model.current, 4))
+		model.applyPlan(model.current.Version, PlanMoves(model.current, Outages{UnreachableIDs: []uint64{4}}))
 	}
 	for _, group := range model.current.Groups {
 		if !slices.Contains(group.Voters, 4) || !model.current.Rebalancing {
@@ -289,7 +289,7 @@ func TestDoublingBalancesLeaders(t *testing.T) {
 func TestOutdatedCommandsChangeNothing(t *testing.T) {
 	model := newModel(t, 3, 1, 3, sharding.Layout{ShardCount: 1, DecisionGroupCount: 1})
 	model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(1), RemovedNodeIds: []uint64{3}})
-	if err := model.applyPlan(model.current.Version-1, PlanMoves(model.current)); err.GetReason() != apierror.Stale {
+	if err := model.applyPlan(model.current.Version-1, PlanMoves(model.current, Outages{})); err.GetReason() != apierror.Stale {
 		t.Errorf("a plan for an earlier version returned %v, expected a stale error", err)
 	}
 	model.planMoves()
@@ -345,6 +345,6 @@ func BenchmarkPlanMoves(b *testing.B) {
 	model := newModel(b, 500, 5, 5, sharding.Layout{ShardCount: 256, DecisionGroupCount: 1024})
 	model.updateNodes(&statev1.UpdateNodes{AddedNodes: model.makeNodes(500)})
 	for b.Loop() {
-		PlanMoves(model.current)
+		PlanMoves(model.current, Outages{})
 	}
 }

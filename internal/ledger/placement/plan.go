@@ -30,7 +30,7 @@ func computeBalanceGain(source, destination *nodeLoad, kind pomonav1.GroupKind) 
 	return source.total - destination.total - 1 + 2*(source.byKind[kind]-destination.byKind[kind]-1)
 }
 
-// gain ranks a move by three terms, in order: replicas taken off inactive
+// gain ranks a move by three terms, in order: replicas taken off inactive or dead
 // nodes, pairs of the group's replicas that no longer share a zone, and balance.
 // Each is the decrease of a non-negative sum, and only moves with a positive gain
 // are made, so rebalancing ends.
@@ -45,13 +45,15 @@ type plannedNode struct {
 	// moveCount is the number of moving groups that are being copied to this node.
 	moveCount int
 	// hasReplica is true if the node is a voter of a group that is not being copied to it.
-	hasReplica, isUnreachable bool
+	hasReplica bool
+	// A dead node is unreachable too.
+	isUnreachable, isDead bool
 }
 
 // isAvoided reports whether a move should not go to the node. An unreachable node that has no replica yet is still
 // awaited for its share, because nothing would move to it later.
 func (node *plannedNode) isAvoided(isRequired bool) bool {
-	return node.isUnreachable && (isRequired || node.hasReplica)
+	return node.isDead || node.isUnreachable && (isRequired || node.hasReplica)
 }
 
 // move replaces a group's voter at index by destination.
@@ -75,28 +77,23 @@ func getKind(group *statev1.GroupPlacement) pomonav1.GroupKind {
 // PlanMoves returns new voters for the groups that should change next, one
 // replica of each. When no replica is left to start moving, it balances the
 // preferred leaders. The caller repeats it after each change of the placement.
-// It avoids the nodes of unreachableIDs as destinations.
-func PlanMoves(current *statev1.Placement, unreachableIDs ...uint64) []*statev1.GroupPlacement {
-	planner := newPlanner(current)
-	for _, nodeID := range unreachableIDs {
-		if node := planner.nodesByID[nodeID]; node != nil {
-			node.isUnreachable = true
-		}
-	}
+func PlanMoves(current *statev1.Placement, outages Outages) []*statev1.GroupPlacement {
+	planner := newPlanner(current, outages)
 	if plan := planner.planReplicas(current.Groups); len(plan) > 0 {
 		return plan
 	}
 	return planner.planLeaders(current.Groups)
 }
 
-func newPlanner(current *statev1.Placement) *planner {
+func newPlanner(current *statev1.Placement, outages Outages) *planner {
 	planner := &planner{nodesByID: map[uint64]*plannedNode{}}
 	indexesByZone := map[string]int{}
 	for _, node := range current.Nodes {
 		if _, found := indexesByZone[node.Zone]; !found {
 			indexesByZone[node.Zone] = len(indexesByZone)
 		}
-		planned := &plannedNode{LedgerNode: node, zoneIndex: indexesByZone[node.Zone]}
+		planned := &plannedNode{LedgerNode: node, zoneIndex: indexesByZone[node.Zone], isDead: slices.Contains(outages.DeadIDs, node.Id)}
+		planned.isUnreachable = planned.isDead || slices.Contains(outages.UnreachableIDs, node.Id)
 		planner.nodesByID[node.Id] = planned
 		if node.State == Active {
 			planner.activeNodes = append(planner.activeNodes, planned)
@@ -157,21 +154,36 @@ func (planner *planner) findBestMove(group *statev1.GroupPlacement) move {
 	isInactive := func(nodeID uint64) bool { return planner.nodesByID[nodeID].State != Active }
 	// A required move takes a replica off an inactive node.
 	isRequired := slices.ContainsFunc(ListHosts(group), isInactive)
+	isUrgent := isRequired || planner.hasDeadHost(group)
 	if IsMoving(group) && !isInactive(group.Incoming) {
-		if !planner.nodesByID[group.Incoming].isAvoided(isRequired) {
+		if !planner.nodesByID[group.Incoming].isAvoided(isUrgent) {
 			return move{}
 		}
 		return planner.findBestMoveTo(group, func(destination *plannedNode) bool { return !destination.isUnreachable })
 	}
-	best := planner.findBestMoveTo(group, func(destination *plannedNode) bool { return !destination.isAvoided(isRequired) })
+	best := planner.findBestMoveTo(group, func(destination *plannedNode) bool { return !destination.isAvoided(isUrgent) })
 	if isRequired && best.gain[0] == 0 {
 		return planner.findBestMoveTo(group, func(*plannedNode) bool { return true })
 	}
 	return best
 }
 
+// isReplaced reports whether a node is dead, and the operator has left it active.
+func (planner *planner) isReplaced(nodeID uint64) bool {
+	return planner.nodesByID[nodeID].isDead && planner.nodesByID[nodeID].State == Active
+}
+
+func (planner *planner) hasDeadHost(group *statev1.GroupPlacement) bool {
+	return slices.ContainsFunc(ListHosts(group), planner.isReplaced)
+}
+
 // findBestMoveTo replaces the incoming node if the group is moving.
 func (planner *planner) findBestMoveTo(group *statev1.GroupPlacement, isAllowed func(destination *plannedNode) bool) (best move) {
+	// A move off a dead node that changes its destination must still keep the zones as they were before it.
+	var replaced *plannedNode
+	if index := slices.IndexFunc(group.Leaving, planner.isReplaced); index >= 0 {
+		replaced = planner.nodesByID[group.Leaving[index]]
+	}
 	for _, nodeID := range group.Voters {
 		planner.zoneCounts[planner.nodesByID[nodeID].zoneIndex]++
 	}
@@ -188,7 +200,10 @@ func (planner *planner) findBestMoveTo(group *statev1.GroupPlacement, isAllowed 
 				planner.zoneCounts[source.zoneIndex] - planner.zoneCounts[destination.zoneIndex],
 				computeBalanceGain(&source.replicas, &destination.replicas, getKind(group)),
 			}
-			if source.State != Active || IsMoving(group) {
+			// Only the operator may make a group depend more on one zone, since a dead node's zone may return.
+			neighborCount := planner.zoneCounts[destination.zoneIndex]
+			keepsZones := 2*(neighborCount+1) < len(group.Voters) || neighborCount <= planner.zoneCounts[cmp.Or(replaced, source).zoneIndex]
+			if source.State != Active || IsMoving(group) && replaced == nil || (IsMoving(group) || source.isDead) && keepsZones {
 				candidate[0] = 1
 			}
 			order := candidate.compare(best.gain)

@@ -107,6 +107,7 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 			Diverged:       status.Role == replication.RoleDiverged,
 			AppliedIndex:   status.AppliedIndex,
 			AwaitedNodeIds: status.AwaitedPeers,
+			AbsentNodeIds:  status.Absent,
 		}})
 	}
 	return response, nil

@@ -62,7 +62,7 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	for _, node := range service.members.Placements.ListNodes() {
 		description, isReachable := descriptions[node.Id]
 		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{
-			Id: node.Id, State: node.State, Address: node.Address, Zone: node.Zone,
+			Id: node.Id, State: node.State, Address: node.Address, Zone: node.Zone, Excused: service.members.Host.IsExcused(node.Id),
 			Reachable: isReachable, Version: description.GetVersion(), ShedWork: description.GetShedWork(), Archive: description.GetArchive(),
 		})
 		for _, replica := range description.GetReplicas() {

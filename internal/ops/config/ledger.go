@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 )
@@ -18,6 +19,11 @@ const (
 
 // maxTextBytes bounds an address, and the name of a zone.
 const maxTextBytes = 255
+
+const (
+	defaultReplaceAfterS = 300
+	maxReplaceAfterS     = 10 * 365 * 24 * 3600
+)
 
 // Ledger holds a ledger node's settings. When a cluster is initialized, everything but NodeID must
 // be the same on all of its nodes.
@@ -36,10 +42,17 @@ type Ledger struct {
 	Archive *Archive `toml:"archive,omitempty"`
 	// RestoreID names the restore that created the cluster, if any. Only nodes with the same value communicate.
 	RestoreID string `toml:"restore_id,omitempty"`
+	// ReplaceAfterS is optional; use GetReplacementDelay.
+	ReplaceAfterS int `toml:"replace_after_s,omitempty"`
 	// SameBootDirectory, an absolute path on tmpfs, lets a node whose process has crashed resume with any majority, such as
 	// after a crash of all nodes of which one never returns. It is off by default, because it loses commands if the node's
 	// memory is reverted with its disk. Turn it on where that cannot happen. See journal/absent-voters.md.
 	SameBootDirectory string `toml:"same_boot_directory,omitempty"`
+}
+
+// GetReplacementDelay returns how long a node must be unreachable before its replicas move to others.
+func (ledger *Ledger) GetReplacementDelay() time.Duration {
+	return time.Duration(cmp.Or(ledger.ReplaceAfterS, defaultReplaceAfterS)) * time.Second
 }
 
 // LedgerNode is one ledger node as its peers see it.
@@ -49,7 +62,7 @@ type LedgerNode struct {
 	// Zone is a failure domain. It may be empty.
 	Zone string `toml:"zone,omitempty"`
 	// IsStandby marks a node that is not one of the cluster's first. It gets replicas only after
-	// "pomona node add".
+	// "pomona node add", or when it replaces a dead node.
 	IsStandby bool `toml:"standby,omitempty"`
 }
 
@@ -161,6 +174,7 @@ func (ledger *Ledger) Validate() error {
 	if err := cmp.Or(
 		validateCount("ledger.shard_count", ledger.ShardCount, MaxShardCount),
 		validateCount("ledger.decision_group_count", ledger.DecisionGroupCount, MaxDecisionGroupCount),
+		validateCount("ledger.replace_after_s", cmp.Or(ledger.ReplaceAfterS, defaultReplaceAfterS), maxReplaceAfterS),
 		validateCount("ledger.replica_count", ledger.ReplicaCount, len(ledger.Nodes)),
 	); err != nil || ledger.Placement == nil {
 		return err

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ type Archive struct {
 // ArchiveLocation is the worst that any ledger node reports of a location.
 type ArchiveLocation struct {
 	Name  string `json:"name"`
+	Zone  string `json:"zone,omitempty"`
 	LagMs uint64 `json:"lag_ms"`
 	// FailedNodeIDs are the nodes that report an error, and Error is that of the first.
 	FailedNodeIDs []uint64 `json:"failed_node_ids,omitempty"`
@@ -82,6 +84,7 @@ func (report *Report) describeLocation(name string, nodes []*pomonav1.NodeStatus
 			if seen.Name != name {
 				continue
 			}
+			location.Zone = cmp.Or(location.Zone, seen.Zone)
 			if location.LagMs = max(location.LagMs, seen.LagMs); seen.Error != "" {
 				if location.FailedNodeIDs = append(location.FailedNodeIDs, node.Id); location.Error == "" {
 					location.Error = seen.Error

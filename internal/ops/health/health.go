@@ -45,6 +45,7 @@ type Node struct {
 	State        string `json:"state"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
+	IsExcused    bool   `json:"excused,omitempty"`
 }
 
 // Group is one Raft group.
@@ -75,8 +76,10 @@ type Replica struct {
 	IsRecovering   bool     `json:"recovering"`
 	IsDiverged     bool     `json:"diverged"`
 	AwaitedNodeIDs []uint64 `json:"awaited_node_ids,omitempty"`
-	IsLeaving      bool     `json:"leaving"`
-	AppliedIndex   uint64   `json:"applied_index"`
+	// AbsentNodeIDs are the voters that the replica counts in no quorum.
+	AbsentNodeIDs []uint64 `json:"absent_node_ids,omitempty"`
+	IsLeaving     bool     `json:"leaving"`
+	AppliedIndex  uint64   `json:"applied_index"`
 	// Lag is the number of log entries behind the group's newest replica, or nil if unreachable.
 	Lag *uint64 `json:"lag"`
 }
@@ -85,6 +88,7 @@ type Replica struct {
 func NewReport(status *pomonav1.GetStatusResponse) *Report {
 	report := NewReportWithoutTrustees(status)
 	report.addTrustees(status.GetAggregators())
+	report.addTrusteeZones(status.GetAggregators())
 	return report
 }
 
@@ -131,15 +135,14 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 				FormatEnum(node.GetState(), "NODE_STATE_"),
 				replicaCounts[node.GetId()],
 				leaderCounts[node.GetId()],
+				node.GetExcused(),
 			},
 		)
 		report.addShedWork(fmt.Sprintf("Ledger node %d", node.GetId()), node.GetShedWork())
-		if !node.GetReachable() && replicaCounts[node.GetId()] > 0 {
-			report.addWarning("Ledger node %d at %s is unreachable: start it, or see 'pomona node replace'.",
-				node.GetId(), node.GetAddress())
-		}
 	}
+	report.addOutages()
 	report.addArchive(status)
+	report.addLedgerZones()
 	report.addAggregators(status)
 	return report
 }
@@ -185,7 +188,8 @@ func newGroup(status *pomonav1.GroupStatus) Group {
 		group.Replicas = append(group.Replicas, Replica{
 			NodeID: replica.GetNodeId(), IsReachable: replica.GetReachable(), IsLearner: replica.GetLearner(),
 			IsRecovering: replica.GetRecovering(), IsDiverged: replica.GetDiverged(), IsLeaving: replica.GetLeaving(),
-			AwaitedNodeIDs: replica.GetAwaitedNodeIds(), AppliedIndex: replica.GetAppliedIndex(), Lag: lag,
+			AwaitedNodeIDs: replica.GetAwaitedNodeIds(), AbsentNodeIDs: replica.GetAbsentNodeIds(),
+			AppliedIndex: replica.GetAppliedIndex(), Lag: lag,
 		})
 	}
 	return group

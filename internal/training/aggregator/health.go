@@ -54,7 +54,8 @@ func (clients *trusteeClients) probeProcesses(ctx context.Context) [][]*pomonav1
 			health := &pomonav1.TrusteeProcessHealth{Trustee: name, Address: process.address}
 			healthByTrustee[trusteeIndex] = append(healthByTrustee[trusteeIndex], health)
 			running.Go(func() {
-				if err := clients.probeProcess(ctx, process); err != nil {
+				zone, err := clients.probeProcess(ctx, process)
+				if health.Zone = fmt.Sprintf("%.255s", zone); err != nil {
 					health.Error = strings.ToValidUTF8(fmt.Sprintf("%.300v", err), "?")
 				}
 			})
@@ -64,16 +65,16 @@ func (clients *trusteeClients) probeProcesses(ctx context.Context) [][]*pomonav1
 	return healthByTrustee
 }
 
-// probeProcess fails unless process would sign an attempt of clients.committee.
-func (clients *trusteeClients) probeProcess(ctx context.Context, process *trusteeProcess) error {
+// probeProcess returns the zone of process. It fails unless process would sign an attempt of clients.committee.
+func (clients *trusteeClients) probeProcess(ctx context.Context, process *trusteeProcess) (zone string, err error) {
 	response, err := transport.RetryValue(ctx, trusteeProbePolicy, func(ctx context.Context) (*pomonav1.GetNonceResponse, error) {
 		return process.GetNonce(ctx, &pomonav1.GetNonceRequest{CheckHealth: true})
 	})
 	if hash, expected := response.GetCommitteeHash(), clients.committee.GetHash(); len(hash) > 0 && !bytes.Equal(hash, expected[:]) {
-		return fmt.Errorf("its manifest lists other trustees than the aggregator's (committee %.8x, expected %.8x): "+
+		return "", fmt.Errorf("its manifest lists other trustees than the aggregator's (committee %.8x, expected %.8x): "+
 			"publish the newer manifest", hash, expected[:])
 	}
-	return err
+	return response.GetZone(), err
 }
 
 // countAvailableTrustees returns the fewest trustees that any study can use. selectProcess reduces one

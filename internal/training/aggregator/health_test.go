@@ -37,13 +37,16 @@ func TestTrusteeOfAnotherCommitteeIsNotAvailable(t *testing.T) {
 	var clients *trusteeClients
 	cluster.startAggregator(t, "only", func(started *aggregator) { clients = started.trustees.current })
 	process := clients.processes[1][0]
-	pollUntil(t, func(ctx context.Context) error { return clients.probeProcess(ctx, process) })
+	pollUntil(t, func(ctx context.Context) error {
+		_, err := clients.probeProcess(ctx, process)
+		return err
+	})
 
 	manifest := *identitytest.IssueIdentity(t, cluster.Deployment, "aggregator/other").GetManifest()
 	manifest.Trustees = slices.Clone(manifest.Trustees)
 	manifest.Trustees[0].SigningKey[0]++
 	other := &trusteeClients{committee: requireValue(secagg.NewCommittee(&manifest))(t)}
-	if err := other.probeProcess(t.Context(), process); !strings.Contains(fmt.Sprint(err), "lists other trustees") {
+	if _, err := other.probeProcess(t.Context(), process); !strings.Contains(fmt.Sprint(err), "lists other trustees") {
 		t.Errorf("error is %v, expected one that names the difference of the manifests", err)
 	}
 }

@@ -100,7 +100,7 @@ func (cluster *cluster) restartTrustee(trusteeIndex int) {
 	local := cluster.issueTrusteeIdentity(trusteeIndex)
 	ledger := ledgerclient.New(transport.NewDialer(local, nil), []string{cluster.ledgerServer.GetAddress()})
 	cluster.t.Cleanup(ledger.Close)
-	options, err := trustee.NewServerOptions(local, cluster.Deployment.TrusteeKeys[trusteeIndex], ledger)
+	options, err := trustee.NewServerOptions(local, cluster.Deployment.TrusteeKeys[trusteeIndex], "", ledger)
 	testutil.RequireNoError(cluster.t, err)
 	cluster.servers[trusteeIndex] = transporttest.StartServer(cluster.t, options)
 	cluster.trustees[trusteeIndex] = cluster.newClient("aggregator/a", cluster.servers[trusteeIndex].GetAddress())

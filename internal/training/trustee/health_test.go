@@ -26,7 +26,7 @@ func (ledger layoutLedger) GetLayout(context.Context, *pomonav1.GetLayoutRequest
 func TestHealthCheckReportsTheCommitteeAndRequiresTheLedger(t *testing.T) {
 	cluster := startCluster(t)
 	checkHealth := func(ledgerErr error) (*pomonav1.GetNonceResponse, error) {
-		options, err := trustee.NewServerOptions(cluster.issueTrusteeIdentity(0), cluster.Deployment.TrusteeKeys[0], layoutLedger{err: ledgerErr})
+		options, err := trustee.NewServerOptions(cluster.issueTrusteeIdentity(0), cluster.Deployment.TrusteeKeys[0], "", layoutLedger{err: ledgerErr})
 		testutil.RequireNoError(t, err)
 		client := cluster.newClient("aggregator/a", transporttest.StartServer(t, options).GetAddress())
 		return client.GetNonce(t.Context(), &pomonav1.GetNonceRequest{CheckHealth: true})

@@ -30,6 +30,7 @@ type service struct {
 	manifests  *identity.ManifestStore
 	membership atomic.Pointer[membership]
 	ledger     ledgerReader
+	zone       string
 	cpu        *cpuQueue
 	refusals   shedding.Log
 	// keyAdditions is separate from prepares, so that optional calls cannot displace required ones.
@@ -87,7 +88,7 @@ func (service *service) GetNonce(
 		}
 	}
 	nonce := service.membership.Load().GetNonce()
-	return &pomonav1.GetNonceResponse{Nonce: nonce[:], CommitteeHash: committeeHash}, nil
+	return &pomonav1.GetNonceResponse{Nonce: nonce[:], CommitteeHash: committeeHash, Zone: service.zone}, nil
 }
 
 func (service *service) AddClientKeys(

@@ -28,7 +28,7 @@ func Run(ctx context.Context, configuration *config.Config) error {
 	}
 	ledger := ledgerclient.New(configuration.NewDialer(), configuration.LedgerAddresses)
 	defer ledger.Close()
-	options, err := NewServerOptions(configuration.Identity, configuration.TrusteeKeys, ledger,
+	options, err := NewServerOptions(configuration.Identity, configuration.TrusteeKeys, configuration.Zone, ledger,
 		connect.WithInterceptors(monitoring.NewCallInterceptor(ctx)))
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func Run(ctx context.Context, configuration *config.Config) error {
 // NewServerOptions returns the handler and permissions of a newly started
 // trustee, which has a fresh nonce.
 func NewServerOptions(
-	local *identity.Identity, keys *identity.TrusteeKeys, ledger pomonav1connect.LedgerServiceClient,
+	local *identity.Identity, keys *identity.TrusteeKeys, zone string, ledger pomonav1connect.LedgerServiceClient,
 	handlerOptions ...connect.HandlerOption,
 ) (transport.ServerOptions, error) {
 	manifest := local.GetManifest()
@@ -60,6 +60,7 @@ func NewServerOptions(
 	}
 	service := &service{
 		manifests: local.ManifestStore,
+		zone:      zone,
 		ledger:    ledgerReader{client: ledger},
 		cpu:       newCPUQueue(),
 	}

@@ -723,9 +723,11 @@ type WatchCatalogRequest struct {
 	// The sum of the policies' update_count.
 	PolicyUpdateCount uint64 `protobuf:"varint,10,opt,name=policy_update_count,json=policyUpdateCount,proto3" json:"policy_update_count,omitempty"`
 	// The caller's, if the node's last response had needs_placement.
-	Placement     *v11.Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placement *v11.Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The excuses that the caller has accepted or refused.
+	ExcusedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=excused_node_ids,json=excusedNodeIds,proto3" json:"excused_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchCatalogRequest) Reset() {
@@ -786,6 +788,13 @@ func (x *WatchCatalogRequest) GetPlacement() *v11.Placement {
 	return nil
 }
 
+func (x *WatchCatalogRequest) GetExcusedNodeIds() []uint64 {
+	if x != nil {
+		return x.ExcusedNodeIds
+	}
+	return nil
+}
+
 // WatchCatalogResponse has only the fields that are newer than the caller's.
 type WatchCatalogResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -793,6 +802,8 @@ type WatchCatalogResponse struct {
 	Policies  []*v1.Policy           `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
 	// The caller's placement is the newer one.
 	NeedsPlacement bool `protobuf:"varint,3,opt,name=needs_placement,json=needsPlacement,proto3" json:"needs_placement,omitempty"`
+	// The node's excuses that the request lacks. Empty below cluster version 4.
+	ExcusedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=excused_node_ids,json=excusedNodeIds,proto3" json:"excused_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -846,6 +857,13 @@ func (x *WatchCatalogResponse) GetNeedsPlacement() bool {
 		return x.NeedsPlacement
 	}
 	return false
+}
+
+func (x *WatchCatalogResponse) GetExcusedNodeIds() []uint64 {
+	if x != nil {
+		return x.ExcusedNodeIds
+	}
+	return nil
 }
 
 type ExcusePeerRequest struct {
@@ -1095,17 +1113,19 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x17ExchangePoliciesRequest\x12-\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"I\n" +
 	"\x18ExchangePoliciesResponse\x12-\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\xcf\x01\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"\xf9\x01\n" +
 	"\x13WatchCatalogRequest\x12+\n" +
 	"\x11placement_version\x18\x01 \x01(\x04R\x10placementVersion\x12!\n" +
 	"\fpolicy_count\x18\x02 \x01(\rR\vpolicyCount\x12.\n" +
 	"\x13policy_update_count\x18\n" +
 	" \x01(\x04R\x11policyUpdateCount\x128\n" +
-	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"\xa8\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12(\n" +
+	"\x10excused_node_ids\x18\x04 \x03(\x04R\x0eexcusedNodeIds\"\xd2\x01\n" +
 	"\x14WatchCatalogResponse\x128\n" +
 	"\tplacement\x18\x01 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\x12-\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x12'\n" +
-	"\x0fneeds_placement\x18\x03 \x01(\bR\x0eneedsPlacement\",\n" +
+	"\x0fneeds_placement\x18\x03 \x01(\bR\x0eneedsPlacement\x12(\n" +
+	"\x10excused_node_ids\x18\x04 \x03(\x04R\x0eexcusedNodeIds\",\n" +
 	"\x11ExcusePeerRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"\x14\n" +
 	"\x12ExcusePeerResponse\"Q\n" +

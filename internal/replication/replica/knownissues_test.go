@@ -2,22 +2,6 @@ package replica
 
 import "testing"
 
-// This test shows an open bug, and is expected to fail: after a crash, an intact disk is indistinguishable from an old copy.
-func TestMajorityResumesAfterACrashWhileANodeIsDown(t *testing.T) {
-	// Node 1 starts with its intact disk. Node 2 has the same log and no stop notice, and node 3 is down.
-	group := newScriptedGroup(t)
-	for range 60 * ticksPerSecond {
-		group.respond(nil, 2)
-		group.Tick()
-		if group.runTasks(); group.HasRecovered() {
-			t.Fatal("the replica recovered: if that is safe with an old disk, make this the expected result and delete the known issue")
-		}
-	}
-	group.respond(nil, 2, 3, 2, 3)
-	group.checkRecovered(true)
-	t.Skip("expected failure: two of three voters ran for 60 s, and the replica recovered only when the third returned")
-}
-
 // This test shows an open bug, and is expected to fail: a leader does not know the throughput between its followers.
 func TestLeaderWithALowThroughputHandsOver(t *testing.T) {
 	group, runTicks := newScriptedLeader(t)

@@ -13,6 +13,8 @@ const (
 	readPath     = "replication/replica/read.go"
 	recoveryPath = "replication/replica/recovery.go"
 	receiverPath = "replication/replica/receiver.go"
+	absencePath  = "replication/replica/absence.go"
+	bootPath     = "replication/replica/boot.go"
 
 	gatePath   = "archive/gate.go"
 	rulesPath  = "ledger/archiver/rules.go"
@@ -26,6 +28,7 @@ var (
 	// Some of these defects need a schedule that a short simulation does not draw.
 	gateChecks        = []check{archiveSimulation, gateTests}
 	replicationChecks = []check{replicationSimulation, replicaTests}
+	outageChecks      = []check{outageSimulation, replicaTests}
 )
 
 var defects = []defect{
@@ -146,8 +149,8 @@ var defects = []defect{
 		"recovery_awaits_one_reply_fewer",
 		recoveryPath,
 		[]string{
-			"requiredPeers := replica.listRequiredPeers()\n",
-			"requiredPeers := slices.DeleteFunc(replica.listRequiredPeers(), func(nodeID uint64) bool { return recovery.responses[nodeID] == nil })\n",
+			":= replica.listRequiredPeers(), ",
+			":= slices.DeleteFunc(replica.listRequiredPeers(), func(nodeID uint64) bool { return recovery.responses[nodeID] == nil }), ",
 			"len(replica.listAwaitedPeers()) > 0",
 			"len(replica.listAwaitedPeers()) > 1",
 		},
@@ -183,6 +186,35 @@ var defects = []defect{
 		[]string{"!last.IsBefore(recovery.maxLast)", "latest.Index > recovery.latest.Index"},
 		replicationChecks,
 	},
+	{"absent_voter_acknowledges", absencePath, []string{"case raftpb.MsgAppResp, ", "case "}, outageChecks},
+	{"absent_voter_votes", absencePath, []string{", raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:", ":"}, outageChecks},
+	{"absent_voter_confirms_reads", absencePath, []string{" raftpb.MsgHeartbeatResp,", ""}, outageChecks},
+	{"absent_voter_accepts_handover", absencePath, []string{"return replica.isAbsent(replica.nodeID)", "return false"}, outageChecks},
+	{"absent_voter_campaigns", "replication/replica/election.go", []string{" && !replica.isAbsent(replica.nodeID)", ""}, outageChecks},
+	{"absent_voter_counts_until_commit", absencePath, []string{
+		"replica.log.memberships[replica.log.countMemberships(replica.applied.Index)-1:]", "[]wire.Membership{replica.getAppliedMembership()}",
+	}, outageChecks},
+	{"absent_voter_counts_before_readmission_commits", absencePath, []string{
+		"replica.log.countMemberships(replica.applied.Index)-1:", "len(replica.log.memberships)-1:",
+	}, outageChecks},
+	{"absent_voter_omitted_despite_readmission", recoveryPath, []string{
+		"slices.ContainsFunc(replica.recovery.listMemberships(),", "slices.ContainsFunc(replica.recovery.listMemberships()[:1],",
+	}, outageChecks},
+	{"absent_voter_omitted_before_commit", recoveryPath, []string{
+		"replica.recovery.committed.Absent", "replica.recovery.latest.Absent",
+		"slices.ContainsFunc(replica.recovery.listMemberships(),", "slices.ContainsFunc([]wire.Membership{replica.recovery.latest},",
+	}, outageChecks},
+	{"absent_voter_omitted_despite_excuse", recoveryPath, []string{"replica.listAbsentVoters(membership)", "membership.Absent"}, outageChecks},
+	{"absent_voter_never_replaces_excused_one", absencePath, []string{"&& replica.environment.IsExcused(nodeID)\n", "&& false\n"}, outageChecks},
+	{"absent_voter_is_witness", "replication/replica/witness.go", []string{".ListPresentVoters()", ".Voters"}, outageChecks},
+	{"absent_voter_recorded_at_version_3", absencePath, []string{">= clusterversion.Fourth", ">= clusterversion.Third"}, outageChecks},
+	{"boot_record_ignores_term", bootPath, []string{" && replica.hardState.Term >= record.Term", ""}, outageChecks},
+	{"boot_record_ignores_position", bootPath, []string{"replica.log.contains(record.Last)", "true"}, outageChecks},
+	{"boot_record_saved_during_recovery", bootPath, []string{" && replica.recovery == nil", ""}, outageChecks},
+	{"boot_record_saved_only_at_start", "replication/replica/raftnode.go", []string{
+		"replica.saveBootRecord(term, last)", "_, _ = term, last",
+	}, outageChecks},
+	{"boot_record_with_stop_notice", "replication/replica/witness.go", []string{" || replica.bootStore != nil", ""}, outageChecks},
 	{"removal_not_confirmed", "replication/replica/membership.go", []string{
 		"\treplica.proposals.add(proposal{kind: proposalEmpty",
 		"if change != nil { change.done(nil); return }\nreplica.proposals.add(proposal{kind: proposalEmpty",

@@ -43,6 +43,8 @@ var (
 	ledgerSimulation      = newTestCheck("the ledger simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestLedger", "-seeds=99")
 	replicationSimulation = newTestCheck("the replication simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestReplication",
 		"-seeds=99")
+	outageSimulation = newTestCheck("the outage simulation", "../simulation", `seed \d+ at .*`,
+		"-test.run=^TestReplication.*(Outages|Stalls)", "-test.failfast", "-seeds=1000")
 	mergeSimulation = newTestCheck(
 		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
 	archiveSimulation = newTestCheck(
@@ -138,7 +140,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 		t.Parallel()
 		for _, check := range []check{
 			benchmarkRun, reconciliation, trusteeTests, replicaTests, replicationSimulation, ledgerSimulation, mergeSimulation,
-			archiveSimulation, gateTests, disasterTest,
+			archiveSimulation, outageSimulation, gateTests, disasterTest,
 		} {
 			if violation := check.findViolation(t, ""); violation != "" {
 				t.Errorf("%s fails without a defect: %s", check.name, violation)

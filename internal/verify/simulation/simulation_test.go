@@ -149,7 +149,7 @@ func TestReplicationIsSafeAndLiveUnderOutages(t *testing.T) {
 }
 
 // Each seed draws one of the stalls, a way to restart, and up to two old or empty disks.
-func TestStallsEndUnattendedAndLoseNothing(t *testing.T) {
+func TestReplicationEndsStallsAndLosesNothing(t *testing.T) {
 	stalls := []simulation.Stall{
 		{VoterCount: 5, DownCount: 2, RestartCount: 1},
 		{VoterCount: 5, DownCount: 1, RestartCount: 2},
@@ -163,13 +163,13 @@ func TestStallsEndUnattendedAndLoseNothing(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		config, stall := makeConfig(seed), stalls[random.IntN(len(stalls))]
 		stall.LostDiskCount = random.IntN(min(stall.RestartCount, stall.VoterCount/2) + 1)
-		switch random.IntN(5) {
+		switch random.IntN(8) {
 		case 0:
 			// The missing machines have been silent for a minute, and the others reboot.
 			stall.Delay, stall.IsSilent, stall.IsReboot, stall.HasBootRecords, stall.MustResume = time.Minute, true, true, seed%2 == 0, true
-		case 1:
+		case 1, 2:
 			stall.Delay, stall.MustResume = 5*time.Second, true
-		case 2:
+		case 3, 4:
 			stall.HasBootRecords, stall.MustResume = true, stall.LostDiskCount == 0
 		default:
 			// The restart can come before, during or after the record of the absence.

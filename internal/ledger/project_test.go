@@ -177,7 +177,7 @@ func TestDeniedPercentCountsOnlyExhaustedPatients(t *testing.T) {
 		expectedPercent uint32
 		expectedReason  string
 	}{{0, 5, ""}, {1, 5, ""}, {10, 5, ""}, {11, 10, ""}, {20, 10, ""}, {21, 15, depleted}, {30, 15, depleted}} {
-		// Agents report the first of them, and the ledger finds the others.
+		// Agents report the first of them, and the ledger finds the others. Agents postpone the last 40 patients.
 		reportedCount := testCase.exhaustedCount / 3
 		for _, token := range f.tokens[reportedCount:testCase.exhaustedCount] {
 			f.enrollWithPriorSpend("standard", token, capacityUnits)
@@ -185,7 +185,8 @@ func TestDeniedPercentCountsOnlyExhaustedPatients(t *testing.T) {
 		testutil.Must(f.researcher.SetStudyState(f.ctx, &pomonav1.SetStudyStateRequest{Study: "study", State: pomonav1.StudyState_STUDY_STATE_RUNNING}))
 		attempt := f.openAttempt("study", uint64(number+1))
 		_, err := f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{
-			Attempt: attempt, PatientSet: encodeIndexes(f.indexes[reportedCount:]...), ExhaustedPatientSet: encodeIndexes(f.indexes[:reportedCount]...),
+			Attempt: attempt, PatientSet: encodeIndexes(f.indexes[reportedCount:160]...),
+			ExhaustedPatientSet: encodeIndexes(f.indexes[:reportedCount]...), PostponedPatientCount: 40,
 		})
 		study := f.getStudy("study")
 		outcome := testutil.Must(f.researcher.ListAttempts(f.ctx, &pomonav1.ListAttemptsRequest{Study: "study"})).Attempts[number]

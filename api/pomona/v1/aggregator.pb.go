@@ -384,8 +384,11 @@ type JoinRequest struct {
 	// account shows too little allowance. Encoded as patient_list is. They count
 	// toward the study's denied_percent, and nothing is reserved for them.
 	ExhaustedPatientList []byte `protobuf:"bytes,90,opt,name=exhausted_patient_list,json=exhaustedPatientList,proto3" json:"exhausted_patient_list,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// How many others it has left out, such as those whose allowance a pending
+	// upload holds. They count as patients of the cohort who are not exhausted.
+	PostponedPatientCount uint32 `protobuf:"varint,91,opt,name=postponed_patient_count,json=postponedPatientCount,proto3" json:"postponed_patient_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -465,6 +468,13 @@ func (x *JoinRequest) GetExhaustedPatientList() []byte {
 		return x.ExhaustedPatientList
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetPostponedPatientCount() uint32 {
+	if x != nil {
+		return x.PostponedPatientCount
+	}
+	return 0
 }
 
 type JoinResponse struct {
@@ -926,7 +936,7 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\n" +
 	"model_file\x18\a \x01(\fR\tmodelFile\x129\n" +
 	"\vlast_commit\x18\b \x01(\v2\x18.pomona.v1.CommitSummaryR\n" +
-	"lastCommit\"\xa6\x02\n" +
+	"lastCommit\"\xde\x02\n" +
 	"\vJoinRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -936,7 +946,8 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"signed_key\x18\x04 \x01(\fR\tsignedKey\x12!\n" +
 	"\fpatient_list\x18\x05 \x01(\fR\vpatientList\x129\n" +
 	"\x19has_no_evaluation_patient\x18\x06 \x01(\bR\x16hasNoEvaluationPatient\x124\n" +
-	"\x16exhausted_patient_list\x18Z \x01(\fR\x14exhaustedPatientList\"\xec\x01\n" +
+	"\x16exhausted_patient_list\x18Z \x01(\fR\x14exhaustedPatientList\x126\n" +
+	"\x17postponed_patient_count\x18[ \x01(\rR\x15postponedPatientCount\"\xec\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x10needs_signed_key\x18\x01 \x01(\bR\x0eneedsSignedKey\x12\x1e\n" +
 	"\n" +

@@ -382,8 +382,10 @@ type ReserveAttemptRequest struct {
 	// If the denied patients exceed the study's max_denied_percent, the attempt
 	// aborts, the study pauses, and the call fails with ERROR_REASON_STALE.
 	ExhaustedPatientSet []byte `protobuf:"bytes,90,opt,name=exhausted_patient_set,json=exhaustedPatientSet,proto3" json:"exhausted_patient_set,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sum of the joins' postponed_patient_count.
+	PostponedPatientCount uint64 `protobuf:"varint,91,opt,name=postponed_patient_count,json=postponedPatientCount,proto3" json:"postponed_patient_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReserveAttemptRequest) Reset() {
@@ -435,6 +437,13 @@ func (x *ReserveAttemptRequest) GetExhaustedPatientSet() []byte {
 		return x.ExhaustedPatientSet
 	}
 	return nil
+}
+
+func (x *ReserveAttemptRequest) GetPostponedPatientCount() uint64 {
+	if x != nil {
+		return x.PostponedPatientCount
+	}
+	return 0
 }
 
 type ReserveAttemptResponse struct {
@@ -1309,12 +1318,13 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\x13OpenAttemptResponse\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
-	"\x05model\x18\x03 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\"\x9c\x01\n" +
+	"\x05model\x18\x03 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\"\xd4\x01\n" +
 	"\x15ReserveAttemptRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
 	"patientSet\x122\n" +
-	"\x15exhausted_patient_set\x18Z \x01(\fR\x13exhaustedPatientSet\"y\n" +
+	"\x15exhausted_patient_set\x18Z \x01(\fR\x13exhaustedPatientSet\x126\n" +
+	"\x17postponed_patient_count\x18[ \x01(\x04R\x15postponedPatientCount\"y\n" +
 	"\x16ReserveAttemptResponse\x120\n" +
 	"\x14admitted_patient_set\x18\x01 \x01(\fR\x12admittedPatientSet\x12-\n" +
 	"\x12unavailable_shards\x18\x02 \x03(\rR\x11unavailableShards\"\x96\x01\n" +

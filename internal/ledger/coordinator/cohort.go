@@ -22,7 +22,9 @@ type Cohort struct {
 	// NamedCount counts the distinct patients of all shards.
 	NamedCount uint64
 	// Exhausted has the further patients of an attempt whom their agents have left out for lack of allowance.
-	Exhausted patient.PackedSet
+	// PostponedCount counts those whom they have left out for any other reason.
+	Exhausted      patient.PackedSet
+	PostponedCount uint64
 	// Resolution is set if the patients were named by token.
 	Resolution *Resolution
 	// RecordsTokens makes a reservation store its tokens; see reservedtokens.go. It needs cluster version 3.

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"strings"
 	"time"
 
@@ -149,6 +150,7 @@ func (service *Service) ReserveAttempt(
 	if err != nil {
 		return nil, err
 	}
+	cohort.PostponedCount = min(request.PostponedPatientCount, math.MaxUint32)
 	if cohort.Exhausted, err = parseSet("exhausted_patient_set", request.ExhaustedPatientSet); err != nil {
 		return nil, err
 	}

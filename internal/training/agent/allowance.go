@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -50,17 +51,20 @@ func (attempt *Attempt) omitExhaustedPatients(ctx context.Context, patients []pa
 	return attempt.agent.account.SelectPatients(ctx, attempt.describeForAccount(), patients)
 }
 
-// encodeExhaustedPatients lists those of cohort whom omitExhaustedPatients has left out for lack of allowance. Without that
-// list, the ledger would measure a depleted cohort as a complete one.
-func (attempt *Attempt) encodeExhaustedPatients(cohort, selected []patient.Index) ([]byte, error) {
+// describeOmissions returns a join that has only the patients of cohort whom omitExhaustedPatients has left out. Without them,
+// the ledger would measure a depleted cohort as a complete one.
+func (attempt *Attempt) describeOmissions(cohort, selected []patient.Index) (*pomonav1.JoinRequest, error) {
+	request := &pomonav1.JoinRequest{}
 	if len(selected) == len(cohort) {
-		return nil, nil
+		return request, nil
 	}
 	exhausted, err := attempt.agent.account.ListExhausted(attempt.describeForAccount(), cohort)
 	if err != nil {
 		return nil, err
 	}
-	return patient.EncodeList(sortPatients(exhausted))
+	request.PostponedPatientCount = uint32(max(0, len(cohort)-len(selected)-len(exhausted)))
+	request.ExhaustedPatientList, err = patient.EncodeList(sortPatients(exhausted))
+	return request, err
 }
 
 // computeMaxNoiseMultiplier returns the sum's noise multiplier if the whole roster survives. No charge is for a higher one.

@@ -222,7 +222,7 @@ func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) 
 	if err != nil {
 		return attempt.joinRoster(ctx, sortPatients(cohort))
 	}
-	exhaustedList, err := attempt.encodeExhaustedPatients(cohort, patients)
+	omissions, err := attempt.describeOmissions(cohort, patients)
 	if err != nil {
 		return nil, err
 	}
@@ -231,7 +231,7 @@ func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) 
 		return nil, err
 	}
 	session := key.client.Join(secagg.NewStudy(attempt.feed.spec, attempt.GetID().GetRound()))
-	response, isRelayed, err := attempt.sendJoin(ctx, key, session.GetNonce(), patientList, exhaustedList)
+	response, isRelayed, err := attempt.sendJoin(ctx, key, session.GetNonce(), patientList, omissions)
 	if err != nil {
 		return nil, err
 	}
@@ -275,10 +275,12 @@ func (attempt *Attempt) sendJoin(
 	ctx context.Context,
 	key *epochKey,
 	nonce secagg.Nonce,
-	patientList, exhaustedList []byte,
+	patientList []byte,
+	omissions *pomonav1.JoinRequest,
 ) (response *pomonav1.JoinResponse, isRelayed bool, err error) {
 	request := &pomonav1.JoinRequest{Attempt: attempt.GetID(), JoinNonce: nonce[:], KeyId: key.public.ID[:], PatientList: patientList}
-	request.HasNoEvaluationPatient, request.ExhaustedPatientList = attempt.IsEvaluation() && len(patientList) == 0, exhaustedList
+	request.HasNoEvaluationPatient = attempt.IsEvaluation() && len(patientList) == 0
+	request.ExhaustedPatientList, request.PostponedPatientCount = omissions.ExhaustedPatientList, omissions.PostponedPatientCount
 	if _, wasSent := key.recipients.LoadOrStore(attempt.announcement.holder.address, nil); !wasSent {
 		request.SignedKey = key.public.Signed
 	}

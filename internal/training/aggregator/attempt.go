@@ -76,6 +76,8 @@ type member struct {
 	patients *patientList
 	// exhausted has those whom the client has left out for lack of allowance. It may be nil, and belongs to the runner likewise.
 	exhausted *patientList
+	// postponedCount is the number that it has left out for any other reason.
+	postponedCount uint32
 	// uploadLock holds a value while an upload of this client is being read.
 	uploadLock chan struct{}
 }

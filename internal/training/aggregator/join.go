@@ -142,6 +142,7 @@ func (aggregator *aggregator) addJoin(
 			hasUnconfirmedEmptyList: len(request.GetPatientList()) == 0 && !request.GetHasNoEvaluationPatient(),
 			patients:                patients,
 			exhausted:               exhausted,
+			postponedCount:          request.GetPostponedPatientCount(),
 			uploadLock:              make(chan struct{}, 1),
 		},
 	)

@@ -187,9 +187,9 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 // reservePatients has the ledger hold the round's cost on the named patients, and assigns each
 // admitted one to one member.
 func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt, members []*member) error {
-	lists := make([]*patientList, len(members))
+	lists, postponedCount := make([]*patientList, len(members)), uint64(0)
 	for index, member := range members {
-		lists[index] = member.patients
+		lists[index], postponedCount = member.patients, postponedCount+uint64(member.postponedCount)
 	}
 	defer releaseIndexes(lists)
 	named := collectPatients(lists)
@@ -201,8 +201,9 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 
 	ctx, cancel := context.WithDeadline(ctx, attempt.plan.latestUploadDeadline)
 	defer cancel()
-	reserved, err := runner.aggregator.ledger.ReserveAttempt(ctx,
-		&pomonav1.ReserveAttemptRequest{Attempt: attempt.id, PatientSet: patient.EncodeSet(named), ExhaustedPatientSet: exhaustedSet})
+	reserved, err := runner.aggregator.ledger.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{
+		Attempt: attempt.id, PatientSet: patient.EncodeSet(named), ExhaustedPatientSet: exhaustedSet, PostponedPatientCount: postponedCount,
+	})
 	if err != nil {
 		return fmt.Errorf("reserve: %w", err)
 	}

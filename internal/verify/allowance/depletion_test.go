@@ -51,8 +51,6 @@ func TestDepletedCohortPausesUncharged(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(consortium.Directory, "initial.safetensors"), initialModel.EncodeSafetensors(), 0o600))
 	testutil.Must(consortium.runCommand("researcher", "study", "create", "heart.toml"))
 
-	// Everything from here on happens without the catalog.
-	testutil.RequireNoError(t, consortium.LedgerNodes[1].Kill())
 	consortium.startTraining(client.Approval{Study: "heart", SpecHash: client.ComputeSpecHash(consortium.getStudy("heart"))}, consortium.patients)
 	output, err := consortium.runCommand("researcher", "study", "watch", "heart")
 	checkOutput(t, output, "20% to 25% of the cohort has too little allowance left, and max_denied_fraction is 0.1",
@@ -63,6 +61,8 @@ func TestDepletedCohortPausesUncharged(t *testing.T) {
 	checkOutput(t, testutil.Must(consortium.runCommand("admin", "study", "watch", "heart", "--once")), "(57 of 240 patients)")
 	testutil.WaitUntil(t, "the attempt's holds are released", func() bool { return consortium.getSpentUnits(patientCount-1) == 0 })
 
+	// The rounds run without the catalog.
+	testutil.RequireNoError(t, consortium.LedgerNodes[1].Kill())
 	testutil.Must(consortium.runCommand("researcher", "study", "resume", "heart", "--max-denied-fraction", "0.25"))
 	checkOutput(t, testutil.Must(consortium.runCommand("researcher", "study", "watch", "heart")), "released version 3")
 	checkOutput(t, testutil.Must(consortium.runCommand("researcher", "study", "report", "heart")),

@@ -8,7 +8,6 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/grants"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -43,8 +42,8 @@ func (service *Service) createWithGrant(
 		Units: spec.ComputeGrantUnits(policies, nil), SpecSha256: spec.Hash[:],
 	}
 	grant, err := service.grants.RequestGrant(ctx, request)
-	if catalog.ExceedsRemainder(err) {
-		// Another study may have just ended.
+	if apierror.GetReason(err) == apierror.InvalidArgument {
+		// The project may lack only what a study that has just ended will return.
 		service.reconcileGrants(ctx)
 		grant, err = service.grants.RequestGrant(ctx, request)
 	}
@@ -57,7 +56,7 @@ func (service *Service) createWithGrant(
 	}
 	// If this fails, the catalog's leader returns the grant later.
 	_ = service.grants.ReturnGrant(ctx, grant, policies, grant.Id == request.Id)
-	if decision.IsCancelledGrant(err) {
+	if apierror.GetReason(err) == apierror.Stale && !decision.IsOutdatedPolicies(err) {
 		return apierror.New(apierror.Unavailable, "the grant of study %q timed out before the study was created: repeat the call", spec.GetName())
 	}
 	return err

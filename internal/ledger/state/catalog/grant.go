@@ -23,13 +23,6 @@ const (
 	grantReturned = pomonav1.GrantState_GRANT_STATE_RETURNED
 )
 
-const remainderText = "exceeds its project's remainder"
-
-// ExceedsRemainder reports whether err is the refusal of a grant for which its project has no room.
-func ExceedsRemainder(err error) bool {
-	return apierror.GetReason(err) == apierror.InvalidArgument && strings.Contains(err.Error(), remainderText)
-}
-
 func makeReturnedKey(id uint64) []byte {
 	return statestore.AppendIntegerKey([]byte{returnedPrefix}, id)
 }
@@ -81,9 +74,9 @@ func (catalog *Catalog) requestGrant(request *statev1.GrantRequest, actor string
 	for id, created := range catalog.record.Policies {
 		if policy, units := created.Policy, accounting.GetUnits(request.Units, id); units > remainingUnits[id] {
 			return nil, apierror.NewDetail(apierror.InvalidArgument,
-				"study %q %s: it needs %s of the allowance of policy %q, and project %q has %s left; "+
+				"study %q exceeds its project's remainder: it needs %s of the allowance of policy %q, and project %q has %s left; "+
 					"lower its cost with 'pomona study plan --target-share', stop another study, or ask the operator for a larger share",
-				request.Study, remainderText, formatShare(units, policy), policy.Name, name, formatShare(remainingUnits[id], policy))
+				request.Study, formatShare(units, policy), policy.Name, name, formatShare(remainingUnits[id], policy))
 		}
 	}
 	catalog.projects.Set(name, project)

@@ -3,7 +3,6 @@ package decision
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -23,14 +22,8 @@ const (
 	changeNumberKey      = "#changes"
 
 	// QueuedReason is the state_reason of a study that only waits for the pool.
-	QueuedReason       = "it is queued until enough allowance has unlocked"
-	cancelledGrantText = "was cancelled before the study was created"
+	QueuedReason = "it is queued until enough allowance has unlocked"
 )
-
-// IsCancelledGrant reports whether err is the rejection of a new study whose grant is closed.
-func IsCancelledGrant(err error) bool {
-	return apierror.GetReason(err) == apierror.Stale && strings.Contains(err.Error(), cancelledGrantText)
-}
 
 func makeCancelledGrantKey(id uint64) []byte {
 	return statestore.AppendIntegerKey([]byte{cancelledGrantPrefix}, id)
@@ -39,7 +32,7 @@ func makeCancelledGrantKey(id uint64) []byte {
 // checkNewGrant accepts nil, which is what a node sends before cluster version 4.
 func (group *Group) checkNewGrant(grant *statev1.StudyGrant) *statev1.DecisionResult {
 	if _, isCancelled := group.store.Get(makeCancelledGrantKey(grant.GetId())); grant != nil && isCancelled {
-		return reject(apierror.Stale, "grant %#x %s", grant.Id, cancelledGrantText)
+		return reject(apierror.Stale, "grant %#x was closed before the study was created", grant.Id)
 	}
 	return nil
 }

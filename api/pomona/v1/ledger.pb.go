@@ -24,7 +24,7 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x17pomona/v1/project.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xd1$\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x17pomona/v1/project.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x96%\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
@@ -83,7 +83,8 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"RenewLease\x12\x1c.pomona.v1.RenewLeaseRequest\x1a\x1d.pomona.v1.RenewLeaseResponse\x12L\n" +
 	"\vOpenAttempt\x12\x1d.pomona.v1.OpenAttemptRequest\x1a\x1e.pomona.v1.OpenAttemptResponse\x12U\n" +
 	"\x0eReserveAttempt\x12 .pomona.v1.ReserveAttemptRequest\x1a!.pomona.v1.ReserveAttemptResponse\x12O\n" +
-	"\fAbortAttempt\x12\x1e.pomona.v1.AbortAttemptRequest\x1a\x1f.pomona.v1.AbortAttemptResponse\x12R\n" +
+	"\fAbortAttempt\x12\x1e.pomona.v1.AbortAttemptRequest\x1a\x1f.pomona.v1.AbortAttemptResponse\x12C\n" +
+	"\bStageSum\x12\x1a.pomona.v1.StageSumRequest\x1a\x1b.pomona.v1.StageSumResponse\x12R\n" +
 	"\rCommitAttempt\x12\x1f.pomona.v1.CommitAttemptRequest\x1a .pomona.v1.CommitAttemptResponse\x12^\n" +
 	"\x11GetCommittedRound\x12#.pomona.v1.GetCommittedRoundRequest\x1a$.pomona.v1.GetCommittedRoundResponse\x12O\n" +
 	"\fReleaseModel\x12\x1e.pomona.v1.ReleaseModelRequest\x1a\x1f.pomona.v1.ReleaseModelResponse\x12F\n" +
@@ -142,66 +143,68 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*OpenAttemptRequest)(nil),            // 49: pomona.v1.OpenAttemptRequest
 	(*ReserveAttemptRequest)(nil),         // 50: pomona.v1.ReserveAttemptRequest
 	(*AbortAttemptRequest)(nil),           // 51: pomona.v1.AbortAttemptRequest
-	(*CommitAttemptRequest)(nil),          // 52: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 53: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 54: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 55: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 56: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 57: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 58: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 59: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 60: pomona.v1.ExcuseNodeResponse
-	(*UpdateArchiveResponse)(nil),         // 61: pomona.v1.UpdateArchiveResponse
-	(*GetManifestResponse)(nil),           // 62: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 63: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 64: pomona.v1.CreatePolicyResponse
-	(*UpdatePolicyResponse)(nil),          // 65: pomona.v1.UpdatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 66: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 67: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 68: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 69: pomona.v1.WithdrawConsentResponse
-	(*WithdrawPatientsResponse)(nil),      // 70: pomona.v1.WithdrawPatientsResponse
-	(*MergePatientsResponse)(nil),         // 71: pomona.v1.MergePatientsResponse
-	(*GetPriorSpendResponse)(nil),         // 72: pomona.v1.GetPriorSpendResponse
-	(*CorrectPriorSpendResponse)(nil),     // 73: pomona.v1.CorrectPriorSpendResponse
-	(*ListPriorSpendReviewsResponse)(nil), // 74: pomona.v1.ListPriorSpendReviewsResponse
-	(*GetBudgetResponse)(nil),             // 75: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 76: pomona.v1.ListBudgetsResponse
-	(*ListHospitalBudgetsResponse)(nil),   // 77: pomona.v1.ListHospitalBudgetsResponse
-	(*GetPatientPoliciesResponse)(nil),    // 78: pomona.v1.GetPatientPoliciesResponse
-	(*GetUploadChargeResponse)(nil),       // 79: pomona.v1.GetUploadChargeResponse
-	(*GetAllowanceHistogramResponse)(nil), // 80: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 81: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 82: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 83: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 84: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 85: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 86: pomona.v1.GetTransactionResponse
-	(*CreateProjectResponse)(nil),         // 87: pomona.v1.CreateProjectResponse
-	(*UpdateProjectResponse)(nil),         // 88: pomona.v1.UpdateProjectResponse
-	(*ListProjectsResponse)(nil),          // 89: pomona.v1.ListProjectsResponse
-	(*GetProjectResponse)(nil),            // 90: pomona.v1.GetProjectResponse
-	(*CreateStudyResponse)(nil),           // 91: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 92: pomona.v1.GetStudyResponse
-	(*LocateStudiesResponse)(nil),         // 93: pomona.v1.LocateStudiesResponse
-	(*ListStudiesResponse)(nil),           // 94: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 95: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 96: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 97: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 98: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 99: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 100: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 101: pomona.v1.ListAuditRecordsResponse
-	(*ListAccessRecordsResponse)(nil),     // 102: pomona.v1.ListAccessRecordsResponse
-	(*GetReceiptResponse)(nil),            // 103: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 104: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 105: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 106: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 107: pomona.v1.AbortAttemptResponse
-	(*CommitAttemptResponse)(nil),         // 108: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 109: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 110: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 111: pomona.v1.FailRoundResponse
+	(*StageSumRequest)(nil),               // 52: pomona.v1.StageSumRequest
+	(*CommitAttemptRequest)(nil),          // 53: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 54: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 55: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 56: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 57: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 58: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 59: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 60: pomona.v1.UpdateNodesResponse
+	(*ExcuseNodeResponse)(nil),            // 61: pomona.v1.ExcuseNodeResponse
+	(*UpdateArchiveResponse)(nil),         // 62: pomona.v1.UpdateArchiveResponse
+	(*GetManifestResponse)(nil),           // 63: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 64: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 65: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 66: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 67: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 68: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 69: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 70: pomona.v1.WithdrawConsentResponse
+	(*WithdrawPatientsResponse)(nil),      // 71: pomona.v1.WithdrawPatientsResponse
+	(*MergePatientsResponse)(nil),         // 72: pomona.v1.MergePatientsResponse
+	(*GetPriorSpendResponse)(nil),         // 73: pomona.v1.GetPriorSpendResponse
+	(*CorrectPriorSpendResponse)(nil),     // 74: pomona.v1.CorrectPriorSpendResponse
+	(*ListPriorSpendReviewsResponse)(nil), // 75: pomona.v1.ListPriorSpendReviewsResponse
+	(*GetBudgetResponse)(nil),             // 76: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 77: pomona.v1.ListBudgetsResponse
+	(*ListHospitalBudgetsResponse)(nil),   // 78: pomona.v1.ListHospitalBudgetsResponse
+	(*GetPatientPoliciesResponse)(nil),    // 79: pomona.v1.GetPatientPoliciesResponse
+	(*GetUploadChargeResponse)(nil),       // 80: pomona.v1.GetUploadChargeResponse
+	(*GetAllowanceHistogramResponse)(nil), // 81: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 82: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 83: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 84: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 85: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 86: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 87: pomona.v1.GetTransactionResponse
+	(*CreateProjectResponse)(nil),         // 88: pomona.v1.CreateProjectResponse
+	(*UpdateProjectResponse)(nil),         // 89: pomona.v1.UpdateProjectResponse
+	(*ListProjectsResponse)(nil),          // 90: pomona.v1.ListProjectsResponse
+	(*GetProjectResponse)(nil),            // 91: pomona.v1.GetProjectResponse
+	(*CreateStudyResponse)(nil),           // 92: pomona.v1.CreateStudyResponse
+	(*GetStudyResponse)(nil),              // 93: pomona.v1.GetStudyResponse
+	(*LocateStudiesResponse)(nil),         // 94: pomona.v1.LocateStudiesResponse
+	(*ListStudiesResponse)(nil),           // 95: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 96: pomona.v1.SetStudyStateResponse
+	(*ListAttemptsResponse)(nil),          // 97: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 98: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 99: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 100: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 101: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 102: pomona.v1.ListAuditRecordsResponse
+	(*ListAccessRecordsResponse)(nil),     // 103: pomona.v1.ListAccessRecordsResponse
+	(*GetReceiptResponse)(nil),            // 104: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 105: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 106: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 107: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 108: pomona.v1.AbortAttemptResponse
+	(*StageSumResponse)(nil),              // 109: pomona.v1.StageSumResponse
+	(*CommitAttemptResponse)(nil),         // 110: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 111: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 112: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 113: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,   // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -256,68 +259,70 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	49,  // 49: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
 	50,  // 50: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
 	51,  // 51: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	52,  // 52: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	53,  // 53: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	54,  // 54: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	55,  // 55: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	56,  // 56: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	57,  // 57: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	58,  // 58: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	59,  // 59: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	60,  // 60: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	61,  // 61: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
-	62,  // 62: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	63,  // 63: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	64,  // 64: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	65,  // 65: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
-	66,  // 66: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	67,  // 67: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	68,  // 68: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	69,  // 69: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	70,  // 70: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
-	71,  // 71: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
-	72,  // 72: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
-	73,  // 73: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
-	74,  // 74: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
-	75,  // 75: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	76,  // 76: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	77,  // 77: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
-	78,  // 78: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
-	79,  // 79: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
-	80,  // 80: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	81,  // 81: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	82,  // 82: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	83,  // 83: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	84,  // 84: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	85,  // 85: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	86,  // 86: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	87,  // 87: pomona.v1.LedgerService.CreateProject:output_type -> pomona.v1.CreateProjectResponse
-	88,  // 88: pomona.v1.LedgerService.UpdateProject:output_type -> pomona.v1.UpdateProjectResponse
-	89,  // 89: pomona.v1.LedgerService.ListProjects:output_type -> pomona.v1.ListProjectsResponse
-	90,  // 90: pomona.v1.LedgerService.GetProject:output_type -> pomona.v1.GetProjectResponse
-	91,  // 91: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	92,  // 92: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	93,  // 93: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
-	94,  // 94: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	95,  // 95: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	96,  // 96: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	97,  // 97: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	98,  // 98: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	99,  // 99: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	100, // 100: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	101, // 101: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	102, // 102: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
-	103, // 103: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	104, // 104: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	105, // 105: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	106, // 106: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	107, // 107: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	108, // 108: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	109, // 109: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	110, // 110: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	111, // 111: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	56,  // [56:112] is the sub-list for method output_type
-	0,   // [0:56] is the sub-list for method input_type
+	52,  // 52: pomona.v1.LedgerService.StageSum:input_type -> pomona.v1.StageSumRequest
+	53,  // 53: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	54,  // 54: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	55,  // 55: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	56,  // 56: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	57,  // 57: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	58,  // 58: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	59,  // 59: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	60,  // 60: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	61,  // 61: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	62,  // 62: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
+	63,  // 63: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	64,  // 64: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	65,  // 65: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	66,  // 66: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	67,  // 67: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	68,  // 68: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	69,  // 69: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	70,  // 70: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	71,  // 71: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
+	72,  // 72: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
+	73,  // 73: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
+	74,  // 74: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
+	75,  // 75: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
+	76,  // 76: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	77,  // 77: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	78,  // 78: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
+	79,  // 79: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
+	80,  // 80: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
+	81,  // 81: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	82,  // 82: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	83,  // 83: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	84,  // 84: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	85,  // 85: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	86,  // 86: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	87,  // 87: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	88,  // 88: pomona.v1.LedgerService.CreateProject:output_type -> pomona.v1.CreateProjectResponse
+	89,  // 89: pomona.v1.LedgerService.UpdateProject:output_type -> pomona.v1.UpdateProjectResponse
+	90,  // 90: pomona.v1.LedgerService.ListProjects:output_type -> pomona.v1.ListProjectsResponse
+	91,  // 91: pomona.v1.LedgerService.GetProject:output_type -> pomona.v1.GetProjectResponse
+	92,  // 92: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	93,  // 93: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	94,  // 94: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
+	95,  // 95: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	96,  // 96: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	97,  // 97: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	98,  // 98: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	99,  // 99: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	100, // 100: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	101, // 101: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	102, // 102: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	103, // 103: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
+	104, // 104: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	105, // 105: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	106, // 106: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	107, // 107: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	108, // 108: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	109, // 109: pomona.v1.LedgerService.StageSum:output_type -> pomona.v1.StageSumResponse
+	110, // 110: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	111, // 111: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	112, // 112: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	113, // 113: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	57,  // [57:114] is the sub-list for method output_type
+	0,   // [0:57] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name

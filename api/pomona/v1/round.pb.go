@@ -724,6 +724,166 @@ func (x *TrusteePackage) GetPackage() []byte {
 	return nil
 }
 
+type StageSumRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The start of SealedSum.masked_sum: a multiple of 1 MiB, and not all of it.
+	Prefix []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The size of the whole masked sum.
+	SizeBytes     uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageSumRequest) Reset() {
+	*x = StageSumRequest{}
+	mi := &file_pomona_v1_round_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageSumRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageSumRequest) ProtoMessage() {}
+
+func (x *StageSumRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_round_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageSumRequest.ProtoReflect.Descriptor instead.
+func (*StageSumRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StageSumRequest) GetAttempt() *AttemptID {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *StageSumRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *StageSumRequest) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+type StageSumResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Staged        *StagedPrefix          `protobuf:"bytes,1,opt,name=staged,proto3" json:"staged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageSumResponse) Reset() {
+	*x = StageSumResponse{}
+	mi := &file_pomona_v1_round_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageSumResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageSumResponse) ProtoMessage() {}
+
+func (x *StageSumResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_round_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageSumResponse.ProtoReflect.Descriptor instead.
+func (*StageSumResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StageSumResponse) GetStaged() *StagedPrefix {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+// StagedPrefix names bytes that the ledger keeps for 30 s, unless a commit
+// claims them.
+type StagedPrefix struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedPrefix) Reset() {
+	*x = StagedPrefix{}
+	mi := &file_pomona_v1_round_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedPrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedPrefix) ProtoMessage() {}
+
+func (x *StagedPrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_round_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedPrefix.ProtoReflect.Descriptor instead.
+func (*StagedPrefix) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StagedPrefix) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StagedPrefix) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type CommitAttemptRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -740,13 +900,16 @@ type CommitAttemptRequest struct {
 	// Without it, the ledger reads the set from the shards that have uncharged patients,
 	// and the commit fails with ERROR_REASON_UNAVAILABLE while one of them is down.
 	AdmittedPatientSet []byte `protobuf:"bytes,20,opt,name=admitted_patient_set,json=admittedPatientSet,proto3" json:"admitted_patient_set,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Optional: the result of StageSum. sealed_sum.masked_sum then has only the
+	// bytes after it. If it has expired, the call fails with ERROR_REASON_STALE.
+	StagedSum     *StagedPrefix `protobuf:"bytes,21,opt,name=staged_sum,json=stagedSum,proto3" json:"staged_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitAttemptRequest) Reset() {
 	*x = CommitAttemptRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[10]
+	mi := &file_pomona_v1_round_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +921,7 @@ func (x *CommitAttemptRequest) String() string {
 func (*CommitAttemptRequest) ProtoMessage() {}
 
 func (x *CommitAttemptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[10]
+	mi := &file_pomona_v1_round_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +934,7 @@ func (x *CommitAttemptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitAttemptRequest.ProtoReflect.Descriptor instead.
 func (*CommitAttemptRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{10}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitAttemptRequest) GetAttempt() *AttemptID {
@@ -830,6 +993,13 @@ func (x *CommitAttemptRequest) GetAdmittedPatientSet() []byte {
 	return nil
 }
 
+func (x *CommitAttemptRequest) GetStagedSum() *StagedPrefix {
+	if x != nil {
+		return x.StagedSum
+	}
+	return nil
+}
+
 type CommitAttemptResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -839,7 +1009,7 @@ type CommitAttemptResponse struct {
 
 func (x *CommitAttemptResponse) Reset() {
 	*x = CommitAttemptResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[11]
+	mi := &file_pomona_v1_round_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1021,7 @@ func (x *CommitAttemptResponse) String() string {
 func (*CommitAttemptResponse) ProtoMessage() {}
 
 func (x *CommitAttemptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[11]
+	mi := &file_pomona_v1_round_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1034,7 @@ func (x *CommitAttemptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitAttemptResponse.ProtoReflect.Descriptor instead.
 func (*CommitAttemptResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{11}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitAttemptResponse) GetOutcome() *Outcome {
@@ -884,7 +1054,7 @@ type GetCommittedRoundRequest struct {
 
 func (x *GetCommittedRoundRequest) Reset() {
 	*x = GetCommittedRoundRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[12]
+	mi := &file_pomona_v1_round_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1066,7 @@ func (x *GetCommittedRoundRequest) String() string {
 func (*GetCommittedRoundRequest) ProtoMessage() {}
 
 func (x *GetCommittedRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[12]
+	mi := &file_pomona_v1_round_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1079,7 @@ func (x *GetCommittedRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetCommittedRoundRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{12}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetCommittedRoundRequest) GetStudy() string {
@@ -942,7 +1112,7 @@ type GetCommittedRoundResponse struct {
 
 func (x *GetCommittedRoundResponse) Reset() {
 	*x = GetCommittedRoundResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[13]
+	mi := &file_pomona_v1_round_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1124,7 @@ func (x *GetCommittedRoundResponse) String() string {
 func (*GetCommittedRoundResponse) ProtoMessage() {}
 
 func (x *GetCommittedRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[13]
+	mi := &file_pomona_v1_round_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1137,7 @@ func (x *GetCommittedRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRoundResponse.ProtoReflect.Descriptor instead.
 func (*GetCommittedRoundResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{13}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetCommittedRoundResponse) GetAttempt() *AttemptID {
@@ -1031,7 +1201,7 @@ type ReleaseModelRequest struct {
 
 func (x *ReleaseModelRequest) Reset() {
 	*x = ReleaseModelRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[14]
+	mi := &file_pomona_v1_round_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1213,7 @@ func (x *ReleaseModelRequest) String() string {
 func (*ReleaseModelRequest) ProtoMessage() {}
 
 func (x *ReleaseModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[14]
+	mi := &file_pomona_v1_round_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1226,7 @@ func (x *ReleaseModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModelRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{14}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseModelRequest) GetAttempt() *AttemptID {
@@ -1159,7 +1329,7 @@ type ReleaseModelResponse struct {
 
 func (x *ReleaseModelResponse) Reset() {
 	*x = ReleaseModelResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[15]
+	mi := &file_pomona_v1_round_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1341,7 @@ func (x *ReleaseModelResponse) String() string {
 func (*ReleaseModelResponse) ProtoMessage() {}
 
 func (x *ReleaseModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[15]
+	mi := &file_pomona_v1_round_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1354,7 @@ func (x *ReleaseModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModelResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{15}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseModelResponse) GetOutcome() *Outcome {
@@ -1206,7 +1376,7 @@ type FailRoundRequest struct {
 
 func (x *FailRoundRequest) Reset() {
 	*x = FailRoundRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[16]
+	mi := &file_pomona_v1_round_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1388,7 @@ func (x *FailRoundRequest) String() string {
 func (*FailRoundRequest) ProtoMessage() {}
 
 func (x *FailRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[16]
+	mi := &file_pomona_v1_round_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1401,7 @@ func (x *FailRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRoundRequest.ProtoReflect.Descriptor instead.
 func (*FailRoundRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FailRoundRequest) GetAttempt() *AttemptID {
@@ -1263,7 +1433,7 @@ type FailRoundResponse struct {
 
 func (x *FailRoundResponse) Reset() {
 	*x = FailRoundResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[17]
+	mi := &file_pomona_v1_round_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1445,7 @@ func (x *FailRoundResponse) String() string {
 func (*FailRoundResponse) ProtoMessage() {}
 
 func (x *FailRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[17]
+	mi := &file_pomona_v1_round_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1458,7 @@ func (x *FailRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRoundResponse.ProtoReflect.Descriptor instead.
 func (*FailRoundResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{20}
 }
 
 var File_pomona_v1_round_proto protoreflect.FileDescriptor
@@ -1342,7 +1512,18 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\bpackages\x18\x03 \x03(\v2\x19.pomona.v1.TrusteePackageR\bpackages\"D\n" +
 	"\x0eTrusteePackage\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12\x18\n" +
-	"\apackage\x18\x02 \x01(\fR\apackage\"\xa5\x03\n" +
+	"\apackage\x18\x02 \x01(\fR\apackage\"x\n" +
+	"\x0fStageSumRequest\x12.\n" +
+	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"C\n" +
+	"\x10StageSumResponse\x12/\n" +
+	"\x06staged\x18\x01 \x01(\v2\x17.pomona.v1.StagedPrefixR\x06staged\"=\n" +
+	"\fStagedPrefix\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xdd\x03\n" +
 	"\x14CommitAttemptRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x122\n" +
 	"\x15uncharged_patient_set\x18\x02 \x01(\fR\x13unchargedPatientSet\x122\n" +
@@ -1352,7 +1533,9 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"sealed_sum\x18\x05 \x01(\v2\x14.pomona.v1.SealedSumR\tsealedSum\x12.\n" +
 	"\x13roster_client_count\x18\x06 \x01(\rR\x11rosterClientCount\x12\x1c\n" +
 	"\tsurvivors\x18\a \x03(\tR\tsurvivors\x120\n" +
-	"\x14admitted_patient_set\x18\x14 \x01(\fR\x12admittedPatientSet\"E\n" +
+	"\x14admitted_patient_set\x18\x14 \x01(\fR\x12admittedPatientSet\x126\n" +
+	"\n" +
+	"staged_sum\x18\x15 \x01(\v2\x17.pomona.v1.StagedPrefixR\tstagedSum\"E\n" +
 	"\x15CommitAttemptResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\"F\n" +
 	"\x18GetCommittedRoundRequest\x12\x14\n" +
@@ -1409,7 +1592,7 @@ func file_pomona_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_pomona_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_pomona_v1_round_proto_goTypes = []any{
 	(LeaseMode)(0),                    // 0: pomona.v1.LeaseMode
 	(*RenewLeaseRequest)(nil),         // 1: pomona.v1.RenewLeaseRequest
@@ -1422,53 +1605,59 @@ var file_pomona_v1_round_proto_goTypes = []any{
 	(*AbortAttemptResponse)(nil),      // 8: pomona.v1.AbortAttemptResponse
 	(*SealedSum)(nil),                 // 9: pomona.v1.SealedSum
 	(*TrusteePackage)(nil),            // 10: pomona.v1.TrusteePackage
-	(*CommitAttemptRequest)(nil),      // 11: pomona.v1.CommitAttemptRequest
-	(*CommitAttemptResponse)(nil),     // 12: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundRequest)(nil),  // 13: pomona.v1.GetCommittedRoundRequest
-	(*GetCommittedRoundResponse)(nil), // 14: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelRequest)(nil),       // 15: pomona.v1.ReleaseModelRequest
-	(*ReleaseModelResponse)(nil),      // 16: pomona.v1.ReleaseModelResponse
-	(*FailRoundRequest)(nil),          // 17: pomona.v1.FailRoundRequest
-	(*FailRoundResponse)(nil),         // 18: pomona.v1.FailRoundResponse
-	(*Study)(nil),                     // 19: pomona.v1.Study
-	(*AttemptID)(nil),                 // 20: pomona.v1.AttemptID
-	(*ModelVersion)(nil),              // 21: pomona.v1.ModelVersion
-	(*Mechanism)(nil),                 // 22: pomona.v1.Mechanism
-	(*SurvivorCertificate)(nil),       // 23: pomona.v1.SurvivorCertificate
-	(*Outcome)(nil),                   // 24: pomona.v1.Outcome
-	(*Evaluation)(nil),                // 25: pomona.v1.Evaluation
-	(*StageTimings)(nil),              // 26: pomona.v1.StageTimings
-	(*EvaluationReport)(nil),          // 27: pomona.v1.EvaluationReport
-	(*NoiseCheck)(nil),                // 28: pomona.v1.NoiseCheck
+	(*StageSumRequest)(nil),           // 11: pomona.v1.StageSumRequest
+	(*StageSumResponse)(nil),          // 12: pomona.v1.StageSumResponse
+	(*StagedPrefix)(nil),              // 13: pomona.v1.StagedPrefix
+	(*CommitAttemptRequest)(nil),      // 14: pomona.v1.CommitAttemptRequest
+	(*CommitAttemptResponse)(nil),     // 15: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundRequest)(nil),  // 16: pomona.v1.GetCommittedRoundRequest
+	(*GetCommittedRoundResponse)(nil), // 17: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelRequest)(nil),       // 18: pomona.v1.ReleaseModelRequest
+	(*ReleaseModelResponse)(nil),      // 19: pomona.v1.ReleaseModelResponse
+	(*FailRoundRequest)(nil),          // 20: pomona.v1.FailRoundRequest
+	(*FailRoundResponse)(nil),         // 21: pomona.v1.FailRoundResponse
+	(*Study)(nil),                     // 22: pomona.v1.Study
+	(*AttemptID)(nil),                 // 23: pomona.v1.AttemptID
+	(*ModelVersion)(nil),              // 24: pomona.v1.ModelVersion
+	(*Mechanism)(nil),                 // 25: pomona.v1.Mechanism
+	(*SurvivorCertificate)(nil),       // 26: pomona.v1.SurvivorCertificate
+	(*Outcome)(nil),                   // 27: pomona.v1.Outcome
+	(*Evaluation)(nil),                // 28: pomona.v1.Evaluation
+	(*StageTimings)(nil),              // 29: pomona.v1.StageTimings
+	(*EvaluationReport)(nil),          // 30: pomona.v1.EvaluationReport
+	(*NoiseCheck)(nil),                // 31: pomona.v1.NoiseCheck
 }
 var file_pomona_v1_round_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.RenewLeaseRequest.mode:type_name -> pomona.v1.LeaseMode
-	19, // 1: pomona.v1.RenewLeaseResponse.studies:type_name -> pomona.v1.Study
-	20, // 2: pomona.v1.OpenAttemptResponse.attempt:type_name -> pomona.v1.AttemptID
-	21, // 3: pomona.v1.OpenAttemptResponse.model:type_name -> pomona.v1.ModelVersion
-	20, // 4: pomona.v1.ReserveAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
-	20, // 5: pomona.v1.AbortAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	22, // 1: pomona.v1.RenewLeaseResponse.studies:type_name -> pomona.v1.Study
+	23, // 2: pomona.v1.OpenAttemptResponse.attempt:type_name -> pomona.v1.AttemptID
+	24, // 3: pomona.v1.OpenAttemptResponse.model:type_name -> pomona.v1.ModelVersion
+	23, // 4: pomona.v1.ReserveAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	23, // 5: pomona.v1.AbortAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
 	10, // 6: pomona.v1.SealedSum.packages:type_name -> pomona.v1.TrusteePackage
-	20, // 7: pomona.v1.CommitAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
-	22, // 8: pomona.v1.CommitAttemptRequest.mechanism:type_name -> pomona.v1.Mechanism
-	23, // 9: pomona.v1.CommitAttemptRequest.certificate:type_name -> pomona.v1.SurvivorCertificate
-	9,  // 10: pomona.v1.CommitAttemptRequest.sealed_sum:type_name -> pomona.v1.SealedSum
-	24, // 11: pomona.v1.CommitAttemptResponse.outcome:type_name -> pomona.v1.Outcome
-	20, // 12: pomona.v1.GetCommittedRoundResponse.attempt:type_name -> pomona.v1.AttemptID
-	23, // 13: pomona.v1.GetCommittedRoundResponse.certificate:type_name -> pomona.v1.SurvivorCertificate
-	9,  // 14: pomona.v1.GetCommittedRoundResponse.sealed_sum:type_name -> pomona.v1.SealedSum
-	20, // 15: pomona.v1.ReleaseModelRequest.attempt:type_name -> pomona.v1.AttemptID
-	25, // 16: pomona.v1.ReleaseModelRequest.evaluation:type_name -> pomona.v1.Evaluation
-	26, // 17: pomona.v1.ReleaseModelRequest.timings:type_name -> pomona.v1.StageTimings
-	27, // 18: pomona.v1.ReleaseModelRequest.evaluation_report:type_name -> pomona.v1.EvaluationReport
-	28, // 19: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
-	24, // 20: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
-	20, // 21: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 7: pomona.v1.StageSumRequest.attempt:type_name -> pomona.v1.AttemptID
+	13, // 8: pomona.v1.StageSumResponse.staged:type_name -> pomona.v1.StagedPrefix
+	23, // 9: pomona.v1.CommitAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	25, // 10: pomona.v1.CommitAttemptRequest.mechanism:type_name -> pomona.v1.Mechanism
+	26, // 11: pomona.v1.CommitAttemptRequest.certificate:type_name -> pomona.v1.SurvivorCertificate
+	9,  // 12: pomona.v1.CommitAttemptRequest.sealed_sum:type_name -> pomona.v1.SealedSum
+	13, // 13: pomona.v1.CommitAttemptRequest.staged_sum:type_name -> pomona.v1.StagedPrefix
+	27, // 14: pomona.v1.CommitAttemptResponse.outcome:type_name -> pomona.v1.Outcome
+	23, // 15: pomona.v1.GetCommittedRoundResponse.attempt:type_name -> pomona.v1.AttemptID
+	26, // 16: pomona.v1.GetCommittedRoundResponse.certificate:type_name -> pomona.v1.SurvivorCertificate
+	9,  // 17: pomona.v1.GetCommittedRoundResponse.sealed_sum:type_name -> pomona.v1.SealedSum
+	23, // 18: pomona.v1.ReleaseModelRequest.attempt:type_name -> pomona.v1.AttemptID
+	28, // 19: pomona.v1.ReleaseModelRequest.evaluation:type_name -> pomona.v1.Evaluation
+	29, // 20: pomona.v1.ReleaseModelRequest.timings:type_name -> pomona.v1.StageTimings
+	30, // 21: pomona.v1.ReleaseModelRequest.evaluation_report:type_name -> pomona.v1.EvaluationReport
+	31, // 22: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
+	27, // 23: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
+	23, // 24: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_round_proto_init() }
@@ -1485,7 +1674,7 @@ func file_pomona_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_round_proto_rawDesc), len(file_pomona_v1_round_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

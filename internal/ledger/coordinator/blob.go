@@ -13,6 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 const (
@@ -35,21 +36,47 @@ type Staging struct {
 	// Kind is StageChunk.kind for the values that are added next, which needs cluster version 4.
 	Kind   statev1.BlobKind
 	Chunks []*statev1.DecisionCommand
+	// continuedID is the blob of AddSuffix, or zero.
+	continuedID uint64
 }
 
 // AddBlob returns the reference to value, which is nil if value is empty.
 func (staging *Staging) AddBlob(value []byte) *statev1.Blob {
-	id := rand.Uint64()
-	if staging.RequestDigest != nil {
-		hash := sha256.Sum256(binary.AppendUvarint(slices.Clip(staging.RequestDigest), uint64(len(staging.Chunks))))
-		id = binary.BigEndian.Uint64(hash[:])
+	blob, chunks := decision.SplitBlob(staging.drawID(), value)
+	staging.addChunks(chunks)
+	return blob
+}
+
+// AddSuffix returns the reference to the value whose first prefixBytes [Protocol.StagePrefix] has staged under id.
+func (staging *Staging) AddSuffix(id, prefixBytes uint64, suffix []byte) *statev1.Blob {
+	blob := &statev1.Blob{Id: id, SizeBytes: prefixBytes + uint64(len(suffix))}
+	staging.addChunks(decision.SplitRange(blob, prefixBytes, suffix))
+	staging.continuedID = id
+	return blob
+}
+
+func (staging *Staging) drawID() uint64 {
+	if staging.RequestDigest == nil {
+		return max(rand.Uint64(), 1)
 	}
-	blob, chunks := decision.SplitBlob(max(id, 1), value)
+	hash := sha256.Sum256(binary.AppendUvarint(slices.Clip(staging.RequestDigest), uint64(len(staging.Chunks))))
+	return max(binary.BigEndian.Uint64(hash[:]), 1)
+}
+
+func (staging *Staging) addChunks(chunks []*statev1.DecisionCommand) {
 	for _, chunk := range chunks {
 		chunk.GetStageChunk().Tenant, chunk.GetStageChunk().Kind = staging.Tenant, staging.Kind
 	}
 	staging.Chunks = append(staging.Chunks, chunks...)
-	return blob
+}
+
+// StagePrefix replicates the first chunks of a value of sizeBytes, through a staging that has no other.
+func (protocol *Protocol) StagePrefix(
+	ctx context.Context, id sharding.GroupID, staging *Staging, prefix []byte, sizeBytes uint64,
+) (*statev1.Blob, error) {
+	blob := &statev1.Blob{Id: staging.drawID(), SizeBytes: sizeBytes}
+	staging.addChunks(decision.SplitRange(blob, 0, prefix))
+	return blob, protocol.proposeAll(ctx, id, staging.Chunks)
 }
 
 // ProposeStaged replicates the staged values and command. The last maxAttachedBytes share the command's log
@@ -70,7 +97,12 @@ func (protocol *Protocol) ProposeStaged(
 	for _, chunk := range staging.Chunks[separateCount:] {
 		combined.AttachedChunks = append(combined.AttachedChunks, chunk.GetStageChunk())
 	}
-	return protocol.proposeDecision(ctx, id, combined)
+	result, err := protocol.proposeDecision(ctx, id, combined)
+	if staging.continuedID != 0 && result.GetMissingBlobId() == staging.continuedID {
+		// A retry of the call would not stage the prefix again.
+		err = apierror.New(apierror.Stale, "the staged prefix %#x has expired", staging.continuedID)
+	}
+	return result, err
 }
 
 // ReadBlob returns the bytes [start, end) of the value that follows blob by steps, which a query has named. blob must contain

@@ -298,6 +298,11 @@ func (client *Client) AbortAttempt(ctx context.Context, request *pomonav1.AbortA
 	return callLedger(ctx, client, stub.AbortAttempt, request, smallCall)
 }
 
+// StageSum calls LedgerService.StageSum.
+func (client *Client) StageSum(ctx context.Context, request *pomonav1.StageSumRequest) (*pomonav1.StageSumResponse, error) {
+	return callLedger(ctx, client, stub.StageSum, request, largeCall)
+}
+
 // CommitAttempt calls LedgerService.CommitAttempt.
 func (client *Client) CommitAttempt(ctx context.Context, request *pomonav1.CommitAttemptRequest) (*pomonav1.CommitAttemptResponse, error) {
 	return callLedger(ctx, client, stub.CommitAttempt, request, largeCall)

@@ -59,6 +59,7 @@ var classesByMethod = map[string]methodClass{
 	"ExcuseNode":    {isExempt: true},
 
 	"ReserveAttempt": {priority: admission.PriorityRound, stage: admission.StageReserve, extraCost: roundCallCost},
+	"StageSum":       {priority: admission.PriorityRound, stage: admission.StageCommit},
 	"CommitAttempt":  {priority: admission.PriorityRound, stage: admission.StageCommit, extraCost: roundCallCost},
 	"ReleaseModel":   {priority: admission.PriorityRound, stage: admission.StageRelease, extraCost: roundCallCost},
 

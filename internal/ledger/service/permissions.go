@@ -93,6 +93,7 @@ func GetPermissions() transport.Permissions {
 		pomonav1connect.LedgerServiceAbortAttemptProcedure:      {aggregator},
 		pomonav1connect.LedgerServiceCommitAttemptProcedure:     {aggregator},
 		pomonav1connect.LedgerServiceGetCommittedRoundProcedure: {aggregator, trustee},
+		pomonav1connect.LedgerServiceStageSumProcedure:          {aggregator},
 		pomonav1connect.LedgerServiceReleaseModelProcedure:      {aggregator},
 		pomonav1connect.LedgerServiceFailRoundProcedure:         {aggregator},
 	}

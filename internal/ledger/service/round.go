@@ -220,7 +220,7 @@ func (service *Service) CommitAttempt(
 	staging.Kind = service.getBlobKind(statev1.BlobKind_BLOB_KIND_SEALED_SUM)
 	round := &statev1.RoundCommit{
 		Certificate:       request.Certificate,
-		MaskedSum:         staging.AddBlob(request.SealedSum.MaskedSum),
+		MaskedSum:         addMaskedSum(&staging, request),
 		UnmaskingRecord:   staging.AddBlob(request.SealedSum.UnmaskingRecord),
 		RosterClientCount: request.RosterClientCount,
 		SurvivorCount:     uint32(len(request.Survivors)),
@@ -276,12 +276,14 @@ func hashRoundRequest(request proto.Message, vectors ...*[]byte) []byte {
 // validateRoundCommit refuses a commit that no aggregator could finish, because
 // a commit is never refunded.
 func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttemptRequest) error {
-	parameterCount := study.GetMechanism(request.Attempt.GetRound()).ParameterCount
-	_, err := study.parseMaskedSum(request.Attempt.GetRound(), request.SealedSum.GetMaskedSum())
-	if length := len(request.SealedSum.GetMaskedSum()); err != nil && (length%4 != 0 || length <= 4*parameterCount) {
-		return apierror.New(apierror.InvalidArgument,
-			"sealed_sum.masked_sum has %d bytes, expected a rounded vector, or more 4-byte words than the round's %d parameters",
-			length, parameterCount)
+	suffixBytes := len(request.SealedSum.GetMaskedSum())
+	if staged := request.StagedSum; staged != nil {
+		if err := cmp.Or(checkPrefixSize(staged.SizeBytes), checkLength("sealed_sum.masked_sum", suffixBytes, 1, decision.MaxBlobSize)); err != nil {
+			return err
+		}
+	}
+	if err := study.checkSumSize(request.Attempt.GetRound(), request.StagedSum.GetSizeBytes()+uint64(suffixBytes)); err != nil {
+		return err
 	}
 	for position, survivor := range request.Survivors {
 		if survivor == "" || strings.Contains(survivor, "\n") {
@@ -297,6 +299,17 @@ func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttempt
 
 func (study *studyDefinition) parseMaskedSum(round uint64, encoded []byte) (secagg.Vector, error) {
 	return secagg.ParseVector(encoded, study.GetMechanism(round).GetVectorLength()+secagg.CheckCoordinateCount)
+}
+
+func (study *studyDefinition) checkSumSize(round, sizeBytes uint64) error {
+	mechanism := study.GetMechanism(round)
+	_, isVector := secagg.FindBitWidth(int(min(sizeBytes, decision.MaxBlobSize)), mechanism.GetVectorLength()+secagg.CheckCoordinateCount)
+	if !isVector && (sizeBytes%4 != 0 || sizeBytes <= 4*uint64(mechanism.ParameterCount)) {
+		return apierror.New(apierror.InvalidArgument,
+			"sealed_sum.masked_sum has %d bytes, expected a rounded vector, or more 4-byte words than the round's %d parameters",
+			sizeBytes, mechanism.ParameterCount)
+	}
+	return nil
 }
 
 // GetCommittedRound implements LedgerService.

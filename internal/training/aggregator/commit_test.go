@@ -56,7 +56,7 @@ func TestOversizedCommitIsNotSent(t *testing.T) {
 		runner := &studyRunner{aggregator: &aggregator{ledger: ledger}}
 		current := &attempt{definition: &studyDefinition{spec: &studyspec.Spec{StudySpec: &pomonav1.StudySpec{}}}}
 		prepared := &pomonav1.GetCommittedRoundResponse{SealedSum: &pomonav1.SealedSum{MaskedSum: make([]byte, sumBytes)}}
-		err := runner.commitRound(t.Context(), current, makeMembers("abc", 3), closed, prepared)
+		err := runner.commitRound(t.Context(), current, makeMembers("abc", 3), closed, prepared, runner.startStaging(t.Context(), current, []byte{0}))
 		refused, _ := errors.AsType[refusal](err)
 		if ledger.commitCount != expectedCommitCount || (refused.reason == reasonCommitTooLarge) != (expectedCommitCount == 0) {
 			t.Errorf("a sum of %d bytes has error %v after %d commits, expected %d", sumBytes, err, ledger.commitCount, expectedCommitCount)

@@ -122,11 +122,14 @@ func (runner *studyRunner) runAttempt(ctx context.Context, attempt *attempt) (*p
 	if err != nil {
 		return nil, err
 	}
+	stagingCtx, stopStaging := context.WithCancel(ctx)
+	defer stopStaging()
+	prefixes := runner.startStaging(stagingCtx, attempt, closed.MaskedSum.Bytes)
 	committed, err := runner.prepareRound(ctx, attempt, trustees, admission.roster, closed)
 	if err != nil {
 		return nil, err
 	}
-	if err := runner.commitRound(ctx, attempt, admission.members, closed, committed); err != nil {
+	if err := runner.commitRound(ctx, attempt, admission.members, closed, committed, prefixes); err != nil {
 		return nil, err
 	}
 	attempt.endAttempt("the round is charged")
@@ -291,6 +294,7 @@ func (runner *studyRunner) prepareRound(
 // commitRound charges the survivors' patients at the cost of the noise that the survivors added.
 func (runner *studyRunner) commitRound(
 	ctx context.Context, attempt *attempt, members []*member, closed *secagg.ClosedRound, prepared *pomonav1.GetCommittedRoundResponse,
+	prefixes <-chan *pomonav1.StagedPrefix,
 ) error {
 	noiseMultiplier, err := closed.Record.Context.Parameters.ComputeEffectiveNoiseMultiplier(closed.HonestSurvivorCount)
 	if err != nil {
@@ -324,7 +328,7 @@ func (runner *studyRunner) commitRound(
 	if err := checkCommitSize(request); err != nil {
 		return err
 	}
-	response, err := runner.aggregator.ledger.CommitAttempt(ctx, request)
+	response, err := runner.sendCommit(ctx, request, <-prefixes)
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}

@@ -45,12 +45,20 @@ func ComputeVectorSize(maskedLength, bitWidth int) int {
 	return (maskedLength-CheckCoordinateCount)*(bitWidth/8) + checkSize
 }
 
+// FindBitWidth returns the width at which a vector of maskedLength coordinates has sizeBytes.
+func FindBitWidth(sizeBytes, maskedLength int) (bitWidth int, found bool) {
+	for bitWidth := minBitWidth; bitWidth <= WholeBitWidth; bitWidth += 8 {
+		if sizeBytes == ComputeVectorSize(maskedLength, bitWidth) {
+			return bitWidth, true
+		}
+	}
+	return 0, false
+}
+
 // ParseVector returns the vector of maskedLength coordinates whose Bytes is encoded. The length determines the width.
 func ParseVector(encoded []byte, maskedLength int) (Vector, error) {
-	for bitWidth := minBitWidth; bitWidth <= WholeBitWidth; bitWidth += 8 {
-		if len(encoded) == ComputeVectorSize(maskedLength, bitWidth) {
-			return Vector{bitWidth, encoded}, nil
-		}
+	if bitWidth, found := FindBitWidth(len(encoded), maskedLength); found {
+		return Vector{bitWidth, encoded}, nil
 	}
 	return Vector{}, fmt.Errorf("vector has %d bytes, expected %d coordinates of 2, 3 or 4 bytes and %d of 4 bytes",
 		len(encoded), maskedLength-CheckCoordinateCount, CheckCoordinateCount)

@@ -1089,6 +1089,8 @@ type DecisionResult struct {
 	// For get_model, as in ModelRecord. weights is then set at any size.
 	Steps     []*Blob `protobuf:"bytes,64,rep,name=steps,proto3" json:"steps,omitempty"`
 	MaskedSum *Blob   `protobuf:"bytes,62,opt,name=masked_sum,json=maskedSum,proto3" json:"masked_sum,omitempty"`
+	// With error: the command names this blob, which is not completely staged.
+	MissingBlobId uint64 `protobuf:"fixed64,65,opt,name=missing_blob_id,json=missingBlobId,proto3" json:"missing_blob_id,omitempty"`
 	// For ReadChunk.
 	Chunk []byte `protobuf:"bytes,63,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// For list_studies: study_page has left later studies out.
@@ -1300,6 +1302,13 @@ func (x *DecisionResult) GetMaskedSum() *Blob {
 		return x.MaskedSum
 	}
 	return nil
+}
+
+func (x *DecisionResult) GetMissingBlobId() uint64 {
+	if x != nil {
+		return x.MissingBlobId
+	}
+	return 0
 }
 
 func (x *DecisionResult) GetChunk() []byte {
@@ -5672,7 +5681,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\tStudyPage\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xa9\r\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xd1\r\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -5702,7 +5711,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0foptimizer_state\x18= \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerState\x12+\n" +
 	"\x05steps\x18@ \x03(\v2\x15.pomona.state.v1.BlobR\x05steps\x124\n" +
 	"\n" +
-	"masked_sum\x18> \x01(\v2\x15.pomona.state.v1.BlobR\tmaskedSum\x12\x14\n" +
+	"masked_sum\x18> \x01(\v2\x15.pomona.state.v1.BlobR\tmaskedSum\x12&\n" +
+	"\x0fmissing_blob_id\x18A \x01(\x06R\rmissingBlobId\x12\x14\n" +
 	"\x05chunk\x18? \x01(\fR\x05chunk\x12(\n" +
 	"\x10has_more_studies\x18F \x01(\bR\x0ehasMoreStudies\x12?\n" +
 	"\fhistory_page\x18P \x01(\v2\x1c.pomona.state.v1.HistoryPageR\vhistoryPage\x125\n" +

@@ -1498,6 +1498,14 @@ func (m *DecisionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.MissingBlobId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingBlobId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x89
+	}
 	if len(m.Steps) > 0 {
 		for iNdEx := len(m.Steps) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Steps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7144,6 +7152,9 @@ func (m *DecisionResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MissingBlobId != 0 {
+		n += 10
+	}
 	if m.HasMoreStudies {
 		n += 3
 	}
@@ -12065,6 +12076,16 @@ func (m *DecisionResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 65:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingBlobId", wireType)
+			}
+			m.MissingBlobId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingBlobId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasMoreStudies", wireType)

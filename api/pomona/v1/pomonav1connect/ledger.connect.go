@@ -183,6 +183,8 @@ const (
 	// LedgerServiceAbortAttemptProcedure is the fully-qualified name of the LedgerService's
 	// AbortAttempt RPC.
 	LedgerServiceAbortAttemptProcedure = "/pomona.v1.LedgerService/AbortAttempt"
+	// LedgerServiceStageSumProcedure is the fully-qualified name of the LedgerService's StageSum RPC.
+	LedgerServiceStageSumProcedure = "/pomona.v1.LedgerService/StageSum"
 	// LedgerServiceCommitAttemptProcedure is the fully-qualified name of the LedgerService's
 	// CommitAttempt RPC.
 	LedgerServiceCommitAttemptProcedure = "/pomona.v1.LedgerService/CommitAttempt"
@@ -323,6 +325,8 @@ type LedgerServiceClient interface {
 	ReserveAttempt(context.Context, *v1.ReserveAttemptRequest) (*v1.ReserveAttemptResponse, error)
 	// Ends an undecided attempt with no charge. Aggregator.
 	AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error)
+	// Replicates the start of a masked sum before its commit. Aggregator.
+	StageSum(context.Context, *v1.StageSumRequest) (*v1.StageSumResponse, error)
 	// Charges the round, and stores its sealed sum. Aggregator.
 	CommitAttempt(context.Context, *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error)
 	// Reads a round that is charged and not yet released. Aggregator, trustee.
@@ -657,6 +661,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("AbortAttempt")),
 			connect.WithClientOptions(opts...),
 		),
+		stageSum: connect.NewClient[v1.StageSumRequest, v1.StageSumResponse](
+			httpClient,
+			baseURL+LedgerServiceStageSumProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("StageSum")),
+			connect.WithClientOptions(opts...),
+		),
 		commitAttempt: connect.NewClient[v1.CommitAttemptRequest, v1.CommitAttemptResponse](
 			httpClient,
 			baseURL+LedgerServiceCommitAttemptProcedure,
@@ -738,6 +748,7 @@ type ledgerServiceClient struct {
 	openAttempt           *connect.Client[v1.OpenAttemptRequest, v1.OpenAttemptResponse]
 	reserveAttempt        *connect.Client[v1.ReserveAttemptRequest, v1.ReserveAttemptResponse]
 	abortAttempt          *connect.Client[v1.AbortAttemptRequest, v1.AbortAttemptResponse]
+	stageSum              *connect.Client[v1.StageSumRequest, v1.StageSumResponse]
 	commitAttempt         *connect.Client[v1.CommitAttemptRequest, v1.CommitAttemptResponse]
 	getCommittedRound     *connect.Client[v1.GetCommittedRoundRequest, v1.GetCommittedRoundResponse]
 	releaseModel          *connect.Client[v1.ReleaseModelRequest, v1.ReleaseModelResponse]
@@ -1212,6 +1223,15 @@ func (c *ledgerServiceClient) AbortAttempt(ctx context.Context, req *v1.AbortAtt
 	return nil, err
 }
 
+// StageSum calls pomona.v1.LedgerService.StageSum.
+func (c *ledgerServiceClient) StageSum(ctx context.Context, req *v1.StageSumRequest) (*v1.StageSumResponse, error) {
+	response, err := c.stageSum.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CommitAttempt calls pomona.v1.LedgerService.CommitAttempt.
 func (c *ledgerServiceClient) CommitAttempt(ctx context.Context, req *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error) {
 	response, err := c.commitAttempt.CallUnary(ctx, connect.NewRequest(req))
@@ -1375,6 +1395,8 @@ type LedgerServiceHandler interface {
 	ReserveAttempt(context.Context, *v1.ReserveAttemptRequest) (*v1.ReserveAttemptResponse, error)
 	// Ends an undecided attempt with no charge. Aggregator.
 	AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error)
+	// Replicates the start of a masked sum before its commit. Aggregator.
+	StageSum(context.Context, *v1.StageSumRequest) (*v1.StageSumResponse, error)
 	// Charges the round, and stores its sealed sum. Aggregator.
 	CommitAttempt(context.Context, *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error)
 	// Reads a round that is charged and not yet released. Aggregator, trustee.
@@ -1705,6 +1727,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("AbortAttempt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceStageSumHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceStageSumProcedure,
+		svc.StageSum,
+		connect.WithSchema(ledgerServiceMethods.ByName("StageSum")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceCommitAttemptHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceCommitAttemptProcedure,
 		svc.CommitAttempt,
@@ -1835,6 +1863,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReserveAttemptHandler.ServeHTTP(w, r)
 		case LedgerServiceAbortAttemptProcedure:
 			ledgerServiceAbortAttemptHandler.ServeHTTP(w, r)
+		case LedgerServiceStageSumProcedure:
+			ledgerServiceStageSumHandler.ServeHTTP(w, r)
 		case LedgerServiceCommitAttemptProcedure:
 			ledgerServiceCommitAttemptHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCommittedRoundProcedure:
@@ -2058,6 +2088,10 @@ func (UnimplementedLedgerServiceHandler) ReserveAttempt(context.Context, *v1.Res
 
 func (UnimplementedLedgerServiceHandler) AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.AbortAttempt is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) StageSum(context.Context, *v1.StageSumRequest) (*v1.StageSumResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.StageSum is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) CommitAttempt(context.Context, *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error) {

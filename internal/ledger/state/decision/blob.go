@@ -30,12 +30,16 @@ func SplitBlob(id uint64, value []byte) (*statev1.Blob, []*statev1.DecisionComma
 		return nil, nil
 	}
 	blob := &statev1.Blob{Id: id, SizeBytes: uint64(len(value))}
-	var commands []*statev1.DecisionCommand
+	return blob, SplitRange(blob, 0, value)
+}
+
+// SplitRange returns the commands that stage the bytes of blob from offset on, which must start a chunk.
+func SplitRange(blob *statev1.Blob, offset uint64, value []byte) (commands []*statev1.DecisionCommand) {
 	for data := range slices.Chunk(value, ChunkSize) {
-		chunk := &statev1.StageChunk{Blob: blob, ChunkIndex: uint32(len(commands)), Data: data}
+		chunk := &statev1.StageChunk{Blob: blob, ChunkIndex: uint32(offset/ChunkSize) + uint32(len(commands)), Data: data}
 		commands = append(commands, &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_StageChunk{StageChunk: chunk}})
 	}
-	return blob, commands
+	return commands
 }
 
 func isEmptyBlob(blob *statev1.Blob) bool { return blob.GetSizeBytes() == 0 }
@@ -124,7 +128,9 @@ func (group *Group) checkStaged(blobs ...*statev1.Blob) *statev1.DecisionResult 
 		checkedIDs = append(checkedIDs, blob.Id)
 		if staged := group.stagedBlobs.Get(blob.Id); staged.GetBlob().GetSizeBytes() != blob.SizeBytes ||
 			slices.Contains(staged.Received, false) {
-			return reject(apierror.Unavailable, "blob %#x of %d bytes is not staged, or has expired", blob.Id, blob.SizeBytes)
+			rejection := reject(apierror.Unavailable, "blob %#x of %d bytes is not staged, or has expired", blob.Id, blob.SizeBytes)
+			rejection.MissingBlobId = blob.Id
+			return rejection
 		}
 	}
 	return nil

@@ -120,7 +120,7 @@ func (network *Network) getPeer(nodeID uint64) *peer {
 func (network *Network) Send(message *wire.Message) {
 	peer := network.getPeer(message.To)
 	sender := peer.control
-	if _, isChunk := message.Body.(*wire.TransferChunk); isChunk {
+	if message.IsTransfer() {
 		sender = peer.snapshot
 	} else if message.IsBulk {
 		sender = peer.bulk

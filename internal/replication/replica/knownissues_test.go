@@ -11,18 +11,3 @@ func TestLeaderWithALowThroughputHandsOver(t *testing.T) {
 	}
 	t.Skip("expected failure: a leader whose commit takes 60 s keeps its group")
 }
-
-// This test shows an open bug, and is expected to fail: a chunk has at least one whole value, and a bounded timeout.
-func TestTransferWaitsForALargeValueOnASlowLink(t *testing.T) {
-	group := newScriptedGroup(t)
-	group.abortedTransferCount = 100
-	group.startTransfer(2, group.log.getLast())
-	for range 35 * ticksPerSecond {
-		group.runTasks()
-		group.Tick()
-	}
-	if group.counters.AbortedTransfers == 0 {
-		t.Fatal("the transfer continues: if the bug is fixed, make this the expected result and delete the known issue")
-	}
-	t.Skip("expected failure: a chunk that takes 35 s restarts the transfer every time")
-}

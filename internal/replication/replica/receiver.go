@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pomona-consortium/pomona/internal/replication/raftlog"
@@ -8,12 +10,16 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
-// transferTimeoutTicks is how long a receiver waits for a chunk, during which
+// transferTimeoutTicks is how long a receiver waits for an answer, during which
 // it asks three times. It doubles after each timeout, up to maxTransferBackoff
 // times, so that a slow link makes progress too.
+//
+// A transfer that has run for longer waits for as long as it has run, up to maxResumeTicks. It so continues after an outage
+// of the link, and a source that is gone for good costs at most as much again as the restart does.
 const (
 	transferTimeoutTicks = 3 * ticksPerSecond
 	maxTransferBackoff   = 3
+	maxResumeTicks       = 60 * ticksPerSecond
 )
 
 // receiver copies a peer's log outside Raft, with a snapshot if that log no
@@ -32,8 +38,12 @@ type receiver struct {
 	// header is chunk zero, or nil before it arrives or if there is nothing to copy.
 	header  *wire.TransferChunk
 	entries []*raftpb.Entry
+	// parts is the start of the awaited chunk's encoding.
+	parts []byte
 	// waitedTicks counts the ticks since request was first sent.
-	waitedTicks                         int64
+	waitedTicks int64
+	// answerTicks is how long the last answer took.
+	answerTicks, startTick              int64
 	isWaiting, isComplete, isInstalling bool
 }
 
@@ -42,7 +52,7 @@ func (replica *Replica) startTransfer(sourceID uint64, target wire.Position) {
 	if target.IsBefore(last) {
 		target = last
 	}
-	replica.receiver = &receiver{sourceID: sourceID, target: target, request: wire.TransferRequest{
+	replica.receiver = &receiver{sourceID: sourceID, target: target, startTick: replica.tickCount, request: wire.TransferRequest{
 		TransferID: replica.environment.DrawRandom(), CommitIndex: replica.hardState.CommitIndex, Last: last,
 	}}
 }
@@ -51,7 +61,9 @@ func (replica *Replica) startTransfer(sourceID uint64, target wire.Position) {
 func (replica *Replica) startEmptyTransfer() { replica.receiver = &receiver{isComplete: true} }
 
 func (replica *Replica) sendTransferRequest() {
-	replica.send(replica.receiver.sourceID, new(replica.receiver.request))
+	request := replica.receiver.request
+	request.Offset = uint64(len(replica.receiver.parts))
+	replica.send(replica.receiver.sourceID, &request)
 }
 
 func (replica *Replica) tickReceiver() {
@@ -60,8 +72,11 @@ func (replica *Replica) tickReceiver() {
 		return
 	}
 	receiver.waitedTicks++
-	timeoutTicks := transferTimeoutTicks << min(replica.abortedTransferCount, maxTransferBackoff)
-	if receiver.waitedTicks >= timeoutTicks {
+	// A request that is repeated while its answer is on the way takes a share of the link from every transfer.
+	timeoutTicks := max(transferTimeoutTicks<<min(replica.abortedTransferCount, maxTransferBackoff),
+		min(6*receiver.answerTicks, transferTimeoutTicks<<maxTransferBackoff))
+	progressTicks := replica.tickCount - receiver.startTick - receiver.waitedTicks
+	if receiver.waitedTicks >= max(timeoutTicks, min(progressTicks, maxResumeTicks)) {
 		replica.abortedTransferCount++
 		replica.abortTransfer("timeout")
 	} else if receiver.waitedTicks%(timeoutTicks/3) == 0 {
@@ -80,11 +95,42 @@ func (replica *Replica) abortTransfer(reason string) {
 	replica.startRecoveryRound(nil)
 }
 
+// isAwaiting accepts a nil receiver.
+func (receiver *receiver) isAwaiting(transferID, sequence uint64) bool {
+	return receiver != nil && receiver.isWaiting && transferID == receiver.request.TransferID && sequence == receiver.request.Sequence
+}
+
+func (receiver *receiver) recordAnswer() {
+	receiver.answerTicks, receiver.waitedTicks = receiver.waitedTicks, 0
+}
+
+// handleTransferPart keeps every new byte, also of the late answer to an earlier request.
+func (replica *Replica) handleTransferPart(part *wire.TransferPart) {
+	receiver := replica.receiver
+	if !receiver.isAwaiting(part.TransferID, part.Sequence) {
+		return
+	}
+	receivedBytes := uint64(len(receiver.parts))
+	if part.Offset > receivedBytes || part.Offset+uint64(len(part.Data)) <= receivedBytes {
+		return
+	}
+	receiver.parts = append(slices.Grow(receiver.parts, int(part.ChunkBytes-receivedBytes)), part.Data[receivedBytes-part.Offset:]...)
+	if receiver.recordAnswer(); uint64(len(receiver.parts)) < part.ChunkBytes {
+		replica.sendTransferRequest()
+	} else if chunk, err := wire.DecodeChunk(receiver.parts); err != nil || !receiver.isAwaiting(chunk.TransferID, chunk.Sequence) {
+		replica.abortTransfer("a chunk's parts do not fit together")
+	} else {
+		replica.handleTransferChunk(chunk)
+	}
+}
+
 func (replica *Replica) handleTransferChunk(chunk *wire.TransferChunk) {
 	receiver := replica.receiver
-	if receiver == nil || !receiver.isWaiting ||
-		chunk.TransferID != receiver.request.TransferID || chunk.Sequence != receiver.request.Sequence {
+	if !receiver.isAwaiting(chunk.TransferID, chunk.Sequence) {
 		return
+	}
+	if receiver.parts = nil; receiver.waitedTicks > 0 {
+		receiver.recordAnswer()
 	}
 	var batch storage.Batch
 	stagingGeneration := 1 - replica.checkpoint.Generation

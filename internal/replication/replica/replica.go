@@ -245,6 +245,8 @@ func (replica *Replica) Step(message *wire.Message) {
 		replica.handleTransferRequest(sender, body)
 	case *wire.TransferChunk:
 		replica.handleTransferChunk(body)
+	case *wire.TransferPart:
+		replica.handleTransferPart(body)
 	case *wire.StateHash:
 		replica.handleStateHash(sender, *body)
 	case *wire.StopNotice:

@@ -43,6 +43,8 @@ func TestLogKeptForSnapshotReceiverGrowsWithSnapshot(t *testing.T) {
 		}
 	}
 	writeValues(keyCount)
+	// The first chunk then has the whole snapshot.
+	group.limits.MessageBytes *= minAnswerDivisor
 	chunk := findBody[wire.TransferChunk](group.deliver(3, &wire.TransferRequest{TransferID: 1}), 3)
 	if len(chunk.Pairs) < keyCount*9/10 {
 		t.Fatalf("the first chunk has %d pairs, expected about %d", len(chunk.Pairs), keyCount)

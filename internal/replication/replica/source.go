@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -12,12 +13,18 @@ import (
 // snapshot, during which the log that it needs next is retained.
 const sourceIdleTicks = 10 * ticksPerSecond
 
-// A receiver fetches one chunk in a round trip, and needs a second snapshot if the
-// log outgrows its retention meanwhile. So a chunk doubles, up to maxChunkFactor
-// times MessageBytes, after one that took at most fastChunkTicks, and otherwise halves.
+// A receiver fetches one answer in a round trip, and needs a second snapshot if the log outgrows its retention meanwhile. So
+// answers grow while each takes at most fastAnswerTicks beyond the round trip. They shrink while one takes longer than
+// slowAnswerTicks, so that the receiver's timeout measures a silent source, and not a slow link or a large value.
+// Their size is between 1/minAnswerDivisor and maxAnswerFactor times MessageBytes.
 const (
-	maxChunkFactor = 8
-	fastChunkTicks = 6
+	fastAnswerTicks  = ticksPerSecond / 4
+	slowAnswerTicks  = ticksPerSecond * 3 / 4
+	answerGrowth     = 4
+	minAnswerDivisor = 128
+	maxAnswerFactor  = 8
+	// minAnswerBytes matters only with a tiny MessageBytes.
+	minAnswerBytes = 64
 )
 
 // transferSource serves a copy of the log as it was at the first request.
@@ -25,13 +32,16 @@ type transferSource struct {
 	// header holds the fields that all chunks share.
 	header wire.TransferChunk
 	// startIndex is at most the index after which the transfer reads the log.
-	startIndex  uint64
-	expiryTick  int64
-	isReading   bool
-	latestChunk *wire.TransferChunk
-	// chunkBytes bounds the chunk whose reading began at readTick.
-	chunkBytes uint64
-	readTick   int64
+	startIndex            uint64
+	startTick, expiryTick int64
+	isReading             bool
+	latestChunk           *wire.TransferChunk
+	// encodedChunk is nil unless latestChunk is being sent in parts.
+	encodedChunk []byte
+	// answerBytes is the intended size of the answer to the request that arrived at requestTick. That was for latestOffset.
+	answerBytes  uint64
+	requestTick  int64
+	latestOffset uint64
 
 	// The fields below belong to QueueTransfer while isReading is set.
 	log memoryLog
@@ -57,7 +67,7 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 	}
 	if source == nil || source.header.TransferID != request.TransferID {
 		// During an installation, the disk and the memory hold different logs.
-		if request.Sequence != 0 || replica.receiver != nil && replica.receiver.isInstalling {
+		if request.Sequence != 0 || request.Offset != 0 || replica.receiver != nil && replica.receiver.isInstalling {
 			return
 		}
 		replica.closeSource(sender)
@@ -71,27 +81,29 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 		return
 	}
 	source.expiryTick = replica.tickCount + sourceIdleTicks
+	if latest := source.latestChunk; latest == nil || !latest.IsFinal || source.encodedChunk != nil {
+		// The receiver waits as long for the link to return.
+		source.expiryTick += min(replica.tickCount-source.startTick, maxResumeTicks)
+	}
 	switch latest := source.latestChunk; {
 	case latest != nil && request.Sequence == latest.Sequence:
-		replica.send(sender.nodeID, latest)
-	case latest == nil || request.Sequence == latest.Sequence+1 && !latest.IsFinal:
-		if replica.tickCount-source.readTick <= fastChunkTicks {
-			source.chunkBytes *= 2
-		} else {
-			source.chunkBytes /= 2
+		if request.Offset >= source.latestOffset {
+			replica.adaptAnswerSize(sender, request.Offset == source.latestOffset)
+			replica.sendAnswer(sender, request.Offset)
 		}
-		source.chunkBytes = min(max(source.chunkBytes, replica.limits.MessageBytes), maxChunkFactor*replica.limits.MessageBytes)
-		source.isReading, source.readTick = true, replica.tickCount
+	case latest == nil || request.Sequence == latest.Sequence+1 && !latest.IsFinal:
+		replica.adaptAnswerSize(sender, false)
+		source.isReading = true
 		var chunk *wire.TransferChunk
 		replica.submit(QueueTransfer, func() {
-			chunk = source.readChunk(replica.storage, replica.group, request.Sequence, source.chunkBytes)
+			chunk = source.readChunk(replica.storage, replica.group, request.Sequence, source.answerBytes)
 		}, func() {
-			source.isReading, source.latestChunk = false, chunk
+			source.isReading, source.latestChunk, source.encodedChunk = false, chunk, nil
 			if chunk != nil {
 				for _, pair := range chunk.Pairs {
 					sender.snapshotBytes += uint64(len(pair.Key) + len(pair.Value))
 				}
-				replica.send(sender.nodeID, chunk)
+				replica.sendAnswer(sender, 0)
 			} else {
 				replica.closeSource(sender)
 			}
@@ -99,8 +111,45 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 	}
 }
 
+// adaptAnswerSize handles a request, which repeats the last one if that one's answer is late or lost.
+func (replica *Replica) adaptAnswerSize(receiver *peer, isRepeated bool) {
+	source := receiver.source
+	transferTicks := replica.tickCount - source.requestTick - int64(replica.environment.GetRoundTrip(receiver.nodeID)/TickInterval)
+	if isRepeated || transferTicks > slowAnswerTicks {
+		source.answerBytes /= 2
+	} else if transferTicks <= fastAnswerTicks {
+		source.answerBytes *= answerGrowth
+	}
+	messageBytes := replica.limits.MessageBytes
+	source.answerBytes = min(max(source.answerBytes, messageBytes/minAnswerDivisor, minAnswerBytes), maxAnswerFactor*messageBytes)
+	source.requestTick = replica.tickCount
+}
+
+// sendAnswer sends the latest chunk from offset on: all of it, unless that is over twice answerBytes.
+func (replica *Replica) sendAnswer(receiver *peer, offset uint64) {
+	source := receiver.source
+	chunk := source.latestChunk
+	if source.latestOffset = offset; offset == 0 && (replica.environment.GetClusterVersion() < clusterversion.Fourth ||
+		uint64((&wire.Message{Body: chunk}).EstimateSize()) <= 2*source.answerBytes) {
+		replica.send(receiver.nodeID, chunk)
+		return
+	}
+	if source.encodedChunk == nil {
+		source.encodedChunk = wire.EncodeChunk(chunk)
+	}
+	chunkBytes := uint64(len(source.encodedChunk))
+	data := source.encodedChunk[min(offset, chunkBytes):]
+	if uint64(len(data)) > 2*source.answerBytes {
+		data = data[:source.answerBytes]
+	}
+	if len(data) > 0 {
+		replica.send(receiver.nodeID,
+			&wire.TransferPart{TransferID: chunk.TransferID, Sequence: chunk.Sequence, Offset: offset, ChunkBytes: chunkBytes, Data: data})
+	}
+}
+
 func (replica *Replica) openSource(request *wire.TransferRequest) *transferSource {
-	source := &transferSource{log: replica.log, header: wire.TransferChunk{
+	source := &transferSource{log: replica.log, startTick: replica.tickCount, header: wire.TransferChunk{
 		TransferID:  request.TransferID,
 		Term:        replica.hardState.Term,
 		CommitIndex: replica.hardState.CommitIndex,

@@ -22,7 +22,7 @@ type Message struct {
 	AppliedIndex uint64
 	Latency      time.Duration
 	// Body is a *raftpb.Message, *RecoveryRequest, *RecoveryResponse,
-	// *TransferRequest, *TransferChunk, *StateHash, *StopNotice, *StopReceipt, *UnrecoveredStop,
+	// *TransferRequest, *TransferChunk, *TransferPart, *StateHash, *StopNotice, *StopReceipt, *UnrecoveredStop,
 	// *ProbeRequest, *ProbeResponse or Datagram, or nil to deliver only IssuedToken.
 	Body any
 	// IsBulk makes a Raft message take the connection for large entries. It is not encoded.
@@ -66,6 +66,8 @@ type TransferRequest struct {
 	// CommitIndex and Last describe the log that the sender already has.
 	CommitIndex uint64
 	Last        Position
+	// Offset counts the bytes of the chunk that have arrived in parts.
+	Offset uint64
 }
 
 // TransferChunk answers a [TransferRequest]. The chunks of a transfer hold a
@@ -109,6 +111,9 @@ const (
 	kindUnrecoveredStop
 	kindProbeRequest
 	kindProbeResponse
+	kindTransferPart
+	// kindPartRequest is a TransferRequest with an Offset, and without the fields that describe the log.
+	kindPartRequest
 )
 
 // EstimateSize returns roughly the memory that message retains, in bytes.
@@ -121,6 +126,8 @@ func (message *Message) EstimateSize() int {
 		size += len(body)
 	case *raftpb.Message:
 		entries = body.GetEntries()
+	case *TransferPart:
+		size += len(body.Data)
 	case *TransferChunk:
 		entries = body.Entries
 		for _, pair := range body.Pairs {
@@ -165,16 +172,11 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 	case *StopReceipt:
 		return AppendIntegers(buffer, kindStopReceipt, body.Nonce, body.Challenge, encodeBool(body.IsConfirmed))
 	case *TransferRequest:
-		buffer = AppendIntegers(buffer, kindTransferRequest, body.TransferID, body.Sequence, body.CommitIndex)
-		return AppendPosition(buffer, body.Last)
+		return appendTransferRequest(buffer, body)
 	case *TransferChunk:
-		buffer = AppendIntegers(buffer, kindTransferChunk, body.TransferID, body.Sequence, body.Term, body.CommitIndex)
-		buffer = AppendMembership(AppendPosition(AppendPosition(buffer, body.Last), body.Previous), body.SnapshotMembership)
-		buffer = AppendIntegers(buffer, uint64(len(body.Pairs)))
-		for _, pair := range body.Pairs {
-			buffer = AppendBytes(AppendBytes(buffer, pair.Key), pair.Value)
-		}
-		return AppendIntegers(appendEntries(buffer, body.Entries), encodeBool(body.IsFinal))
+		return appendTransferChunk(AppendIntegers(buffer, kindTransferChunk), body)
+	case *TransferPart:
+		return appendTransferPart(AppendIntegers(buffer, kindTransferPart), body)
 	case *StateHash:
 		return AppendBytes(AppendIntegers(buffer, kindStateHash, body.Index), body.Digest[:])
 	case Datagram:
@@ -197,7 +199,7 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		AppliedIndex: decoder.ReadInteger(),
 		Latency:      time.Duration(decoder.ReadBounded("latency", math.MaxUint32)) * time.Millisecond,
 	}
-	switch decoder.ReadBounded("message kind", kindProbeResponse) {
+	switch decoder.ReadBounded("message kind", kindPartRequest) {
 	case kindRaft:
 		message.Body = decoder.readRaftMessage(from, to)
 	case kindRecoveryRequest:
@@ -226,6 +228,10 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		}
 	case kindTransferChunk:
 		message.Body = decoder.readTransferChunk()
+	case kindTransferPart:
+		message.Body = decoder.readTransferPart()
+	case kindPartRequest:
+		message.Body = decoder.readPartRequest()
 	case kindStateHash:
 		message.Body = decoder.readStateHash()
 	case kindDatagram:

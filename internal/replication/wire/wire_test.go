@@ -44,6 +44,8 @@ func listSampleMessages(t testing.TB) []*Message {
 			Committed: Membership{Index: 1, Voters: []uint64{1}}, Latest: membership, HasBarrier: true,
 		},
 		&TransferRequest{TransferID: 1, Sequence: 2, CommitIndex: 3, Last: Position{Index: 4, Term: 5}},
+		&TransferRequest{TransferID: 1, Sequence: 2, Offset: 3},
+		&TransferPart{TransferID: 1, Sequence: 2, Offset: 3, ChunkBytes: 9, Data: []byte("part")},
 		&TransferChunk{
 			TransferID: 1, Sequence: 2, Term: 5, CommitIndex: 6, Last: Position{Index: 9, Term: 4}, Previous: Position{Index: 7, Term: 3},
 			SnapshotMembership: membership, Pairs: []Pair{{Key: []byte("key"), Value: []byte("value")}, {}}, Entries: entries, IsFinal: true,

@@ -87,6 +87,8 @@ func classifyMessage(message *wire.Message) string {
 		if len(body.Silent) > 0 {
 			return "probe"
 		}
+	case *wire.TransferPart:
+		return "log_transfer"
 	case *wire.TransferChunk:
 		if len(body.Pairs) > 0 {
 			return "snapshot"

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/replication/wire"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// runTransfer copies three large values over a link of bytesPerSecond, which loses everything while isDown returns true for
+// the second. It returns the duration in seconds, and the ratio of the bytes sent to those of the values.
+func runTransfer(t *testing.T, bytesPerSecond int64, isDown func(second int64) bool) (seconds int64, overhead float64) {
+	const valueCount, valueBytes = 3, 4 << 20
+	source, receiver := newScriptedGroup(t), newScriptedGroup(t)
+	source.limits.CheckpointBytes, source.clusterVersion = valueBytes/4, clusterversion.Fourth
+	source.electReplica()
+	for index := range valueCount {
+		source.Propose(fmt.Appendf(nil, "%d=%s", index, strings.Repeat("v", valueBytes)), func(Outcome) {})
+		source.runTasks()
+		source.acknowledgeLog(2)
+		source.acknowledgeLog(3)
+		source.trimDiskLog()
+		source.runTasks()
+	}
+	receiver.startTransfer(2, source.log.getLast())
+	receiver.recovery.pathCounter = &receiver.counters.FullRecoveries
+	var link [][]byte
+	var creditBytes, sentBytes, tick int64
+	for ; !receiver.HasRecovered(); tick++ {
+		if receiver.counters.AbortedTransfers > 0 || tick > 3600*ticksPerSecond {
+			t.Fatalf("after %d s and %d bytes, the transfer has been aborted %d times", tick/ticksPerSecond, sentBytes, receiver.counters.AbortedTransfers)
+		}
+		source.tickCount++
+		source.tickSources()
+		receiver.Tick()
+		receiver.runTasks()
+		var requests []*wire.Message
+		requests, receiver.sent = receiver.sent, nil
+		if isDown(tick / ticksPerSecond) {
+			link = nil
+			continue
+		}
+		for _, request := range requests {
+			if body, isRequest := request.Body.(*wire.TransferRequest); isRequest {
+				for _, answer := range source.deliver(3, body) {
+					link = append(link, wire.AppendMessage(nil, answer))
+				}
+			}
+		}
+		for creditBytes += bytesPerSecond / ticksPerSecond; len(link) > 0 && int64(len(link[0])) <= creditBytes; link = link[1:] {
+			creditBytes, sentBytes = creditBytes-int64(len(link[0])), sentBytes+int64(len(link[0]))
+			receiver.Step(testutil.Must(wire.DecodeMessage(link[0], 2, 1)))
+		}
+		if len(link) == 0 {
+			creditBytes = 0
+		}
+	}
+	if value, _ := receiver.applier.store.Get([]byte("value/0")); !bytes.Equal(value, bytes.Repeat([]byte("v"), valueBytes)) ||
+		receiver.counters.SnapshotInstalls != 1 || receiver.log.getLast() != source.log.getLast() {
+		t.Errorf("the receiver has a value of %d bytes and status %+v, expected the source's snapshot and log", len(value), receiver.GetStatus())
+	}
+	seconds, overhead = tick/ticksPerSecond, float64(sentBytes)/(valueCount*valueBytes)
+	t.Logf("%d bytes a second: %d ticks, and %.2f times the values' bytes", bytesPerSecond, tick, overhead)
+	return seconds, overhead
+}
+
+func TestTransferWaitsForALargeValueOnASlowLink(t *testing.T) {
+	// One value takes 210 s, 35 s and 0.04 s.
+	for bytesPerSecond, maxSeconds := range map[int64]int64{20_000: 700, 120_000: 130, 100_000_000: 1} {
+		if seconds, _ := runTransfer(t, bytesPerSecond, func(int64) bool { return false }); seconds > maxSeconds {
+			t.Errorf("at %d bytes a second, the transfer takes %d s, expected at most %d", bytesPerSecond, seconds, maxSeconds)
+		}
+	}
+}
+
+func TestTransferResumesAfterAnOutageOfTheLink(t *testing.T) {
+	if _, overhead := runTransfer(t, 120_000, func(second int64) bool { return second >= 50 && second < 90 }); overhead > 1.05 {
+		t.Errorf("the source sent %.2f times the values' bytes, expected no repetition", overhead)
+	}
+}

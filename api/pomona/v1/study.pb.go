@@ -1904,8 +1904,12 @@ type GetModelRequest struct {
 	OffsetBytes             uint64 `protobuf:"varint,6,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
 	MaxBytes                uint64 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	IncludeEvaluationReport bool   `protobuf:"varint,8,opt,name=include_evaluation_report,json=includeEvaluationReport,proto3" json:"include_evaluation_report,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// For aggregators, without metadata_only. The response's weights, and any range,
+	// are then of the step from the previous version. They are empty if the version
+	// is stored whole.
+	SelectsStep   bool `protobuf:"varint,9,opt,name=selects_step,json=selectsStep,proto3" json:"selects_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetModelRequest) Reset() {
@@ -1994,6 +1998,13 @@ func (x *GetModelRequest) GetIncludeEvaluationReport() bool {
 	return false
 }
 
+func (x *GetModelRequest) GetSelectsStep() bool {
+	if x != nil {
+		return x.SelectsStep
+	}
+	return false
+}
+
 type GetModelResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Model *ModelVersion          `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
@@ -2009,8 +2020,10 @@ type GetModelResponse struct {
 	EarlierSurvivorHashes []uint64 `protobuf:"fixed64,5,rep,packed,name=earlier_survivor_hashes,json=earlierSurvivorHashes,proto3" json:"earlier_survivor_hashes,omitempty"`
 	// Set on request, if the version's evaluation has figures.
 	EvaluationReport *EvaluationReport `protobuf:"bytes,6,opt,name=evaluation_report,json=evaluationReport,proto3" json:"evaluation_report,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For selects_step: the SHA-256 of the file to which the step applies.
+	BaseSha256    []byte `protobuf:"bytes,7,opt,name=base_sha256,json=baseSha256,proto3" json:"base_sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetModelResponse) Reset() {
@@ -2081,6 +2094,13 @@ func (x *GetModelResponse) GetEarlierSurvivorHashes() []uint64 {
 func (x *GetModelResponse) GetEvaluationReport() *EvaluationReport {
 	if x != nil {
 		return x.EvaluationReport
+	}
+	return nil
+}
+
+func (x *GetModelResponse) GetBaseSha256() []byte {
+	if x != nil {
+		return x.BaseSha256
 	}
 	return nil
 }
@@ -2430,7 +2450,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\"F\n" +
 	"\x14ListAttemptsResponse\x12.\n" +
-	"\battempts\x18\x01 \x03(\v2\x12.pomona.v1.OutcomeR\battempts\"\xd8\x02\n" +
+	"\battempts\x18\x01 \x03(\v2\x12.pomona.v1.OutcomeR\battempts\"\xfb\x02\n" +
 	"\x0fGetModelRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x1d\n" +
 	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x88\x01\x01\x12#\n" +
@@ -2439,16 +2459,19 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x11include_survivors\x18\x05 \x01(\bR\x10includeSurvivors\x12!\n" +
 	"\foffset_bytes\x18\x06 \x01(\x04R\voffsetBytes\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytes\x12:\n" +
-	"\x19include_evaluation_report\x18\b \x01(\bR\x17includeEvaluationReportB\n" +
+	"\x19include_evaluation_report\x18\b \x01(\bR\x17includeEvaluationReport\x12!\n" +
+	"\fselects_step\x18\t \x01(\bR\vselectsStepB\n" +
 	"\n" +
-	"\b_version\"\xa4\x02\n" +
+	"\b_version\"\xc5\x02\n" +
 	"\x10GetModelResponse\x12-\n" +
 	"\x05model\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12'\n" +
 	"\x0foptimizer_state\x18\x03 \x01(\fR\x0eoptimizerState\x12\x1c\n" +
 	"\tsurvivors\x18\x04 \x03(\tR\tsurvivors\x126\n" +
 	"\x17earlier_survivor_hashes\x18\x05 \x03(\x06R\x15earlierSurvivorHashes\x12H\n" +
-	"\x11evaluation_report\x18\x06 \x01(\v2\x1b.pomona.v1.EvaluationReportR\x10evaluationReport\")\n" +
+	"\x11evaluation_report\x18\x06 \x01(\v2\x1b.pomona.v1.EvaluationReportR\x10evaluationReport\x12\x1f\n" +
+	"\vbase_sha256\x18\a \x01(\fR\n" +
+	"baseSha256\")\n" +
 	"\x11ListModelsRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\"E\n" +
 	"\x12ListModelsResponse\x12/\n" +

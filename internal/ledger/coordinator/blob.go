@@ -13,13 +13,15 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 const (
 	// maxParallelProposalCount bounds the chunks that one call has in flight.
 	maxParallelProposalCount = 8
-	// maxParallelReadCount bounds the chunks that one call reads at a time, for which the group's next command waits.
+	// maxParallelReadCount bounds the chunks that one call queries at a time, for which the group's next command waits.
 	maxParallelReadCount = 4
 	// maxAttachedBytes bounds the chunks in a command's own log entry. The others have an entry each, so that
 	// small commands can commit between them.
@@ -115,18 +117,38 @@ func (coordinator *Coordinator) ReadBlob(
 		queries, queryCtx := errgroup.WithContext(router.WithLargeResult(ctx))
 		queries.SetLimit(maxParallelReadCount)
 		for index, read := range reads {
-			queries.Go(func() error {
-				query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ReadChunk{ReadChunk: read}}
-				result, err := coordinator.router.QueryDecisions(queryCtx, id, query)
-				if chunks[index] = result.GetChunk(); err == nil && len(result.Chunk) != int(read.SizeBytes) {
-					// A leader of version 3 returns the whole chunk.
-					chunks[index] = result.Chunk[read.OffsetBytes:][:read.SizeBytes]
-				}
-				return err
-			})
+			if chunks[index] = coordinator.readLocalChunk(queryCtx, id, read); chunks[index] == nil {
+				queries.Go(func() (err error) {
+					chunks[index], err = coordinator.queryChunk(queryCtx, id, read)
+					return err
+				})
+			}
 		}
 		return chunks, queries.Wait()
 	})
+}
+
+// readLocalChunk returns nil unless this node leads the group and has the chunk. A chunk never changes, so it needs no round
+// trip to a quorum, and no copy.
+func (coordinator *Coordinator) readLocalChunk(ctx context.Context, id sharding.GroupID, read *statev1.ReadChunk) (chunk []byte) {
+	if ctx.Err() == nil {
+		coordinator.router.ReadIfLeader(id, func(machine statestore.StateMachine) {
+			if chunks, err := versioned.Unwrap(machine).(*decision.Group).ReadChunks([]*statev1.ReadChunk{read}); err == nil {
+				chunk = chunks[0]
+			}
+		})
+	}
+	return chunk
+}
+
+func (coordinator *Coordinator) queryChunk(ctx context.Context, id sharding.GroupID, read *statev1.ReadChunk) ([]byte, error) {
+	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ReadChunk{ReadChunk: read}}
+	result, err := coordinator.router.QueryDecisions(ctx, id, query)
+	if err != nil || len(result.Chunk) == int(read.SizeBytes) {
+		return result.GetChunk(), err
+	}
+	// A leader of version 3 returns the whole chunk.
+	return result.Chunk[read.OffsetBytes:][:read.SizeBytes], nil
 }
 
 // proposeAll proposes commands in any order.

@@ -17,9 +17,9 @@ import (
 func (service *Service) GetModel(
 	ctx context.Context, request *pomonav1.GetModelRequest,
 ) (*pomonav1.GetModelResponse, error) {
-	if request.IncludeOptimizerState && !hasRole(ctx, aggregator) {
+	if (request.IncludeOptimizerState || request.SelectsStep) && !hasRole(ctx, aggregator) {
 		return nil, apierror.New(apierror.PermissionDenied,
-			"include_optimizer_state is true, which requires role %s", aggregator)
+			"selects_step or include_optimizer_state is true, which requires role %s", aggregator)
 	}
 	if request.IncludeSurvivors && !hasRole(ctx, operator, auditor, aggregator) {
 		return nil, apierror.New(apierror.PermissionDenied,

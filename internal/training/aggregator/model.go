@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -70,42 +72,53 @@ func (runner *studyRunner) checkModelHash(expectedHash []byte) error {
 	return fmt.Errorf("version %d has SHA-256 %x, expected the ledger's %x", latest.metadata.GetVersion(), latest.hash, expectedHash)
 }
 
-// readModel reads a retained version. Only the latest has an optimizer state.
-func (runner *studyRunner) readModel(ctx context.Context, version uint64, includesOptimizerState bool) (*modelVersion, error) {
-	file, err := runner.readRanges(ctx, version, false)
-	if err != nil {
-		return nil, fmt.Errorf("read model version %d: %w", version, err)
+// readModel reads a retained version. If isLatest, it also reads the optimizer state, and the step that the clients download.
+func (runner *studyRunner) readModel(ctx context.Context, number uint64, isLatest bool) (*modelVersion, error) {
+	var version model.Version
+	var baseHash []byte
+	var err error
+	if version.File, _, err = runner.readRanges(ctx, number, &pomonav1.GetModelRequest{}); err != nil {
+		return nil, fmt.Errorf("read model version %d: %w", number, err)
 	}
-	weights, err := runner.definition.spec.ViewWeights(file)
-	if err != nil {
-		return nil, fmt.Errorf("model version %d: %w", version, err)
+	if version.Weights, err = runner.definition.spec.ViewWeights(version.File); err != nil {
+		return nil, fmt.Errorf("model version %d: %w", number, err)
 	}
-	var optimizerState []byte
-	if includesOptimizerState {
-		if optimizerState, err = runner.readRanges(ctx, version, true); err != nil {
-			return nil, fmt.Errorf("read the optimizer state of version %d: %w", version, err)
+	if isLatest {
+		request := &pomonav1.GetModelRequest{MetadataOnly: true, IncludeOptimizerState: true}
+		if version.OptimizerState, _, err = runner.readRanges(ctx, number, request); err != nil {
+			return nil, fmt.Errorf("read the optimizer state of version %d: %w", number, err)
 		}
 	}
-	return newModelVersion(version, model.Version{Weights: weights, File: file, OptimizerState: optimizerState}), nil
+	if isLatest && number > 0 && version.Weights.GetParameterCount() > model.MaxExactParameterCount {
+		if version.Step, baseHash, err = runner.readRanges(ctx, number, &pomonav1.GetModelRequest{SelectsStep: true}); err != nil {
+			return nil, fmt.Errorf("read the step of version %d: %w", number, err)
+		}
+	}
+	read := newModelVersion(number, version)
+	if copy(read.baseHash[:], baseHash) == 0 {
+		read.Step = nil
+	}
+	return read, nil
 }
 
-// readRanges returns a version's weights or, if isOptimizerState, its optimizer state.
-func (runner *studyRunner) readRanges(ctx context.Context, version uint64, isOptimizerState bool) ([]byte, error) {
+// readRanges returns the value of a version that request selects, and the response's base_sha256.
+func (runner *studyRunner) readRanges(
+	ctx context.Context, version uint64, request *pomonav1.GetModelRequest,
+) (value, baseHash []byte, err error) {
 	var parts [][]byte
 	for {
-		response, err := runner.aggregator.ledger.GetModel(ctx, &pomonav1.GetModelRequest{
-			Study: runner.name, Version: &version, MetadataOnly: isOptimizerState, IncludeOptimizerState: isOptimizerState,
-			OffsetBytes: uint64(len(parts)) * modelRangeBytes, MaxBytes: modelRangeBytes,
-		})
+		ranged := proto.CloneOf(request)
+		ranged.Study, ranged.Version, ranged.OffsetBytes, ranged.MaxBytes = runner.name, &version, uint64(len(parts))*modelRangeBytes, modelRangeBytes
+		response, err := runner.aggregator.ledger.GetModel(ctx, ranged)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		part := response.GetWeights()
-		if isOptimizerState {
+		if request.IncludeOptimizerState {
 			part = response.GetOptimizerState()
 		}
 		if parts = append(parts, part); len(part) < modelRangeBytes {
-			return bytes.Join(parts, nil), nil
+			return bytes.Join(parts, nil), response.GetBaseSha256(), nil
 		}
 	}
 }

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
@@ -27,6 +28,10 @@ func (runner *studyRunner) hasRecentRequest() bool {
 func (runner *studyRunner) reserveModelMemory() bool {
 	spec := runner.definition.spec
 	byteCount := int64(1+spec.GetModelOptimizer().CountMoments()) * int64(spec.ParameterCount) * roundwire.WordSize
+	if spec.ParameterCount > model.MaxExactParameterCount {
+		// The step has about a byte for each parameter.
+		byteCount += int64(spec.ParameterCount)
+	}
 	if runner.cachedModelBytes == 0 && runner.aggregator.modelMemory.TryAcquire(byteCount) {
 		runner.cachedModelBytes = byteCount
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -95,15 +96,18 @@ func TestVersionsOfAdamAreStepsAcrossATakeover(t *testing.T) {
 	var previous *pomonav1.AttemptID
 	var file *roundwire.ModelFile
 	for round := 1; round <= roundCount; round++ {
-		isTakenOver := round == 3
-		if isTakenOver {
+		if round == 3 {
+			// The second aggregator reads every version back from the ledger.
 			stopFirst()
-			cluster.startAggregator(t, "second", ledgers[1].wrapAggregator)
+			cluster.startAggregator(t, "second", func(started *aggregator) {
+				ledgers[1].wrapAggregator(started)
+				started.modelMemory = semaphore.NewWeighted(0)
+			})
 		}
 		announced := study.waitForAttempt(previous)
 		download := &roundwire.ModelDownload{Study: "steps", Version: announced.GetModel(), Base: file}
 		file = requireValue(download.FetchFile(t.Context(), study.clients[0].vectors, announced.address))(t)
-		if isStep := file.Step != nil; isStep != (round > 1 && !isTakenOver) {
+		if isStep := file.Step != nil; isStep != (round > 1 && round != wholeVersionInterval+1) {
 			t.Errorf("round %d: the download has %d bytes of a file of %d", round, download.BodyBytes.Load(), len(file.Bytes))
 		}
 		survivors := study.joinClients(announced, study.clients)

@@ -5307,7 +5307,9 @@ type ModelRecord struct {
 	EvaluationReport *Blob                  `protobuf:"bytes,4,opt,name=evaluation_report,json=evaluationReport,proto3" json:"evaluation_report,omitempty"`
 	// From version 4: the version's file follows weights by these steps. Other
 	// versions may have the same blobs.
-	Steps         []*Blob `protobuf:"bytes,5,rep,name=steps,proto3" json:"steps,omitempty"`
+	Steps []*Blob `protobuf:"bytes,5,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Set with steps: the hash of the file to which the last one applies.
+	BaseSha256    []byte `protobuf:"bytes,6,opt,name=base_sha256,json=baseSha256,proto3" json:"base_sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5373,6 +5375,13 @@ func (x *ModelRecord) GetEvaluationReport() *Blob {
 func (x *ModelRecord) GetSteps() []*Blob {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *ModelRecord) GetBaseSha256() []byte {
+	if x != nil {
+		return x.BaseSha256
 	}
 	return nil
 }
@@ -6061,13 +6070,15 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0edenied_percent\x18Z \x01(\rR\rdeniedPercent\x12.\n" +
 	"\x13peak_denied_percent\x18[ \x01(\rR\x11peakDeniedPercent\x12%\n" +
 	"\x0efailure_reason\x18\\ \x01(\tR\rfailureReason\x126\n" +
-	"\x17accepted_denied_percent\x18] \x01(\rR\x15acceptedDeniedPercent\"\x99\x02\n" +
+	"\x17accepted_denied_percent\x18] \x01(\rR\x15acceptedDeniedPercent\"\xba\x02\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +
 	"\tsurvivors\x18\x03 \x01(\v2\x15.pomona.state.v1.BlobR\tsurvivors\x12B\n" +
 	"\x11evaluation_report\x18\x04 \x01(\v2\x15.pomona.state.v1.BlobR\x10evaluationReport\x12+\n" +
-	"\x05steps\x18\x05 \x03(\v2\x15.pomona.state.v1.BlobR\x05steps\"p\n" +
+	"\x05steps\x18\x05 \x03(\v2\x15.pomona.state.v1.BlobR\x05steps\x12\x1f\n" +
+	"\vbase_sha256\x18\x06 \x01(\fR\n" +
+	"baseSha256\"p\n" +
 	"\n" +
 	"SaltRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +

@@ -97,9 +97,13 @@ func (group *Group) getModel(query *pomonav1.GetModelRequest) *statev1.DecisionR
 		}
 		response.OptimizerState, result.OptimizerState = group.readSmallBlob(study.OptimizerState)
 	}
-	if !query.MetadataOnly && len(model.Steps) > 0 {
+	switch stepCount := len(model.Steps); {
+	case query.MetadataOnly, query.SelectsStep && stepCount == 0:
+	case query.SelectsStep:
+		result.Weights, response.BaseSha256 = model.Steps[stepCount-1], model.BaseSha256
+	case stepCount > 0:
 		result.Weights, result.Steps = model.Weights, model.Steps
-	} else if !query.MetadataOnly {
+	default:
 		response.Weights, result.Weights = group.readSmallBlob(model.Weights)
 	}
 	if query.IncludeEvaluationReport && model.EvaluationReport != nil {

@@ -92,6 +92,7 @@ func (group *Group) releaseModel(command *statev1.ReleaseModel) *statev1.Decisio
 		},
 		Weights:          weights,
 		Steps:            steps,
+		BaseSha256:       command.BaseSha256,
 		Survivors:        study.CommittedRound.Survivors,
 		EvaluationReport: command.EvaluationReport,
 	})

@@ -121,7 +121,7 @@ func (replica *Replica) measureDistance(start, end logMark) uint64 {
 
 // trimDiskLog keeps what the checkpoint, the peers and the archive still need. It also keeps a window of the latest entries, so
 // that a follower that restarts needs no snapshot. The window slides, instead of advancing at each checkpoint, because
-// the node's files do not shrink: they would grow whenever more groups' logs than before were at their longest together.
+// the node's files keep their recent peak: they would grow whenever more groups' logs than before were at their longest together.
 func (replica *Replica) trimDiskLog() {
 	// The installation of a transfer must be the only write to the log.
 	if replica.receiver != nil {

@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	hospitalCount  = 6
-	residentCount  = 240
-	cohortSize     = 120
-	parameterCount = 200
+	hospitalCount = 6
+	residentCount = 240
+	cohortSize    = 120
+	// The versions are stored as steps.
+	parameterCount = 5000
 	roundPeriod    = 2 * time.Second
 	// A round costs 11.1, which exceeds the share, so that the share cannot hide its loss.
 	roundNoiseMultiplier = 0.3

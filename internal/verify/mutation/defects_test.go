@@ -248,5 +248,5 @@ var defects = []defect{
 	{"restore_leaves_sequence_behind_shards", "backup/replay/restore.go", []string{
 		"state.firstSequences[index] = slices.Compact(command.ChargingStudies), command.FirstSequence", "state.firstSequences[index] = slices.Compact(command.ChargingStudies), command.FirstSequence+1",
 	}, archiveChecks},
-	{"restore_serves_placeholder", "ledger/state/decision/restore.go", []string{"isLost := !group.isBlobComplete(model.Weights)", "isLost := false"}, disasterChecks},
+	{"restore_serves_placeholder", "ledger/state/decision/restore.go", []string{"isLost := !group.hasWeights(model)", "isLost := false"}, disasterChecks},
 }

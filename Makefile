@@ -11,7 +11,7 @@ export GOEXPERIMENT ?= simd
 export RAPID_SEED ?= 1
 
 .PHONY: build install demo test test-go test-packages test-simulation test-portable test-python python-environment
-.PHONY: lint lint-python simulate acceptance disaster-test upgrade-test fuzz mutation-test model-check generate clean
+.PHONY: lint lint-python simulate acceptance allowance-test disaster-test upgrade-test fuzz mutation-test model-check generate clean
 
 GO_BUILD = CGO_ENABLED=0 $(GO) build -trimpath
 
@@ -84,6 +84,12 @@ disaster-test:
 
 # Upgrades a loaded cluster from the release at OLD_POMONA in each order of roles, and tries each rollback.
 # That release's pomona-bench must be beside it.
+# Checks projects' grants under faults, and 600 studies that arrive in two minutes. OLD_POMONA repeats those with an earlier release.
+allowance-test:
+	$(GO) test -count=1 -timeout 0 -v ./internal/verify/allowance -seed $(FIRST_SEED) -fault-duration 25s -arrival-duration 120s
+	$(if $(OLD_POMONA),$(GO) test -count=1 -timeout 0 -v -run Arriving ./internal/verify/allowance \
+		-seed $(FIRST_SEED) -arrival-duration 120s -old-binary '$(abspath $(OLD_POMONA))')
+
 upgrade-test: build
 	JOBS=$(TEST_JOBS) internal/verify/bench/upgrade/run-all '$(OLD_POMONA)' --replicas $(REPLICAS)
 

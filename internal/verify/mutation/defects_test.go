@@ -125,8 +125,12 @@ var defects = []defect{
 	}, ledgerChecks},
 	{"grant_never_expires", "ledger/state/decision/clock.go", []string{"group.expireGrants()", ""}, ledgerChecks},
 	{"grant_not_flushed", "ledger/state/decision/storage.go", []string{"group.grants.Flush()", ""}, ledgerChecks},
-	{"losing_try_not_released", "ledger/state/decision/presumption.go", []string{
-		"group.releaseOnShards(command.Shards, &statev1.ShardDecision{Sequence: sequence})", "",
+	{"losing_try_not_released", "ledger/state/decision/sequencegrant.go", []string{
+		"group.releaseOnShards(shards, &statev1.ShardDecision{Sequence: sequence})", "",
+	}, ledgerChecks},
+	{"opening_ignores_expired_grant", "ledger/state/decision/sequencegrant.go", []string{"case !isClaimed:", "case false:"}, ledgerChecks},
+	{"batch_ignores_denials", "ledger/coordinator/batcher.go", []string{
+		"exceptions[0].AdmittedPatientSet", "getReserve(member.call).PatientSet",
 	}, ledgerChecks},
 	{"unopened_try_supersedes", "ledger/state/budget/reserve.go", []string{
 		"other != nil && command.Speculative", "false",

@@ -1,0 +1,67 @@
+# Small transactions in batches, and in three commits
+
+## Problem
+
+On five nodes with 16 shards and 4 decision groups, a transaction of `transactions.json` cost the ledger 4.3 ms of CPU. It took four
+commits in sequence: Open, Reserve on about 11 shards, Admit and Commit. Every queue sent a call as soon as it could, so with free
+cores nothing was batched: a call had its own log entry, five syncs and eight messages. Twelve callers ran at two thirds of
+PostgreSQL's rate, and a round trip of 40 ms between nodes made a transaction 277 ms.
+
+## Fewer commits
+
+The promises fix two commits before the answer to a reservation: the shards' holds, and then the admitted set in the decision group.
+Open came first only to assign the sequence number that gives every hold a decision.
+
+| Option | Commits with the Commit | Outcome |
+| --- | --- | --- |
+| Presume the admitted set, as [version 2 did](two-commit-transactions.md) | 2 | Not tried again. It answers before the set is final, which caused its bugs. |
+| Escrow hot patients' allowance in the decision group | 2 | Not built. It needs recalls before withdrawals and merges, a second way to read a budget, and its own expiry. |
+| Reserve first under a granted number, then open and admit in one command | 3 | Chosen |
+
+The choice needed almost no new rules. Version 2's sequence grants, its speculative Reserve and its rule of one hold for each key were
+still in the state machines, the Spin model and the simulation. The new step is a composition of two that the model had, so its state
+count did not change (1,783,857). A new defect, a second try that admits after its key is bound, fails.
+
+Every irregular case has one way out: the command only opens the transaction, and the four-step protocol continues under the number
+that the key is then bound to. So the fast path has no recovery logic of its own.
+
+Three things were not obvious:
+
+- **A retry would take holds before it learned that it is one.** They are released, but could deny another transaction for 100 ms. So
+  a node first looks the key up in its own replica. That costs about 20 µs, mostly for Pebble's iterator.
+- **The archive's gate ignores a cost above the capacity,** because it admits nobody. The sum over a batch can exceed the capacity
+  although each hold fits, and would then have counted as zero. The sum now stops at the capacity, and a batch has one cost.
+- **A restore charged the holds of an expired sequence grant in full,** even with the expiry in the archive. It now finds that decision.
+
+## Batches
+
+A shard gets one columnar `ReserveBatch`, and returns only the exceptions. It still keeps one hold for each transaction, so reads,
+merges, restores and settlements are unchanged. Openings and commits stay single commands that share a log entry.
+
+A batch needs a wait. The leader starts all paced calls at ticks of 5 ms, in one pass of its loop, and shards' batches at every second tick.
+The hard part was to know when not to wait, since twelve callers in a closed loop send as many calls a second as the consortium does.
+
+| Rule for pausing | Twelve callers on 12 clients | On 2 clients |
+| --- | --- | --- |
+| No arrival in the second half of most waits | 2,627/s | 1,176 and 1,375/s |
+| The rate of arrivals is under 70% of its rate in the last pause (chosen) | 2,660/s | 2,159/s |
+
+The first rule guessed that waiting callers arrive in a burst. The library's own queues hold calls for up to 4 ms, and so made them look
+independent. The second measures the harm itself. A count of the calls in progress was rejected on paper for the same reason.
+
+## Reads, settlements and the clock
+
+Budget reads, polls and settlements wait for the same ticks at the leader, so they share its writes to the followers. All decision groups of a
+node settle, confirm and step their clocks at the same instants. A leader steps the clock only to start or end a timeout, or while it has
+transactions or decisions.
+
+A clock that stands still exposed two assumptions. The first step after an idle hour counted as an hour's stall of any queued decision, so
+a step now adds at most 10 s. And a new leader could continue from a reading that preceded its predecessor's last step, which would add
+that hour to running timeouts, so it first waits for a linearizable read.
+
+Reading a patient's decided holds from the local replica first would save a second read of the shard. It was not built: about a tenth of
+the reads would gain, and all would pay.
+
+## Measurements
+
+MEASUREMENTS

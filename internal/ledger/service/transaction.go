@@ -287,7 +287,7 @@ func (service *Service) ReleaseBudget(
 	}
 	abort := &statev1.Abort{Subject: decision.MakeTransactionSubject(id), Reason: "its owner released it"}
 	abort.Actor, abort.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
-	result, err := service.router.ProposeDecision(ctx, group,
+	result, err := service.router.ProposeDecision(router.WithPacing(ctx), group,
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}})
 	return &pomonav1.ReleaseBudgetResponse{Transaction: result.Outcome}, err
 }

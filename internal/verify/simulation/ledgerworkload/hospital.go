@@ -55,7 +55,7 @@ func (workload *workload) startHospitals() {
 		default:
 			// A burst makes a coordinator ask for a grant, and shares batches.
 			group := run.Random.Uint32N(decisionGroupCount)
-			for range []int{1, 1, 1, 4}[run.Random.IntN(4)] {
+			for range []int{0, 0, 0, 1, 1, 1, 1, 4}[run.Random.IntN(8)] {
 				workload.startTransaction(group)
 			}
 		}

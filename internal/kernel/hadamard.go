@@ -32,6 +32,14 @@ func TransformHadamard(values []float64) {
 		}
 		stride = 4
 	}
+	FinishHadamard(values, stride)
+}
+
+// FinishHadamard completes TransformHadamard of values, whose consecutive parts of stride elements are already transformed.
+func FinishHadamard(values []float64, stride int) {
+	if finishHadamardSIMD(values, stride) == len(values) {
+		return
+	}
 	for ; 4*stride <= len(values); stride *= 4 {
 		for rest := values; len(rest) > 0; rest = rest[4*stride:] {
 			a, b, c, d := rest[:stride], rest[stride:][:stride], rest[2*stride:][:stride], rest[3*stride:][:stride]

@@ -54,6 +54,46 @@ func transformHadamardSIMD(values []float64) int {
 	return len(values)
 }
 
+func finishHadamardSIMD(values []float64, stride int) int {
+	if activeSet == portable || stride < minHadamardLength {
+		return 0
+	}
+	for ; activeSet == avx512VAES && 8*stride <= len(values); stride *= 8 {
+		applyThreeButterfliesAVX512(viewArrays[[8]float64](values), stride/8)
+	}
+	for ; stride < len(values); stride *= 4 {
+		if activeSet == avx512VAES {
+			applyButterfliesAVX512(viewArrays[[8]float64](values), stride/8)
+		} else {
+			applyButterfliesAVX2(viewArrays[[4]float64](values), stride/4)
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+	return len(values)
+}
+
+// applyThreeButterfliesAVX512 applies stride, in vectors, and two and four times that, in one pass.
+func applyThreeButterfliesAVX512(vectors [][8]float64, stride int) {
+	for ; len(vectors) > 0; vectors = vectors[8*stride:] {
+		for index := range stride {
+			p0, p1, p2, p3 := &vectors[index], &vectors[index+stride], &vectors[index+2*stride], &vectors[index+3*stride]
+			p4, p5, p6, p7 := &vectors[index+4*stride], &vectors[index+5*stride], &vectors[index+6*stride], &vectors[index+7*stride]
+			a, b, c, d := computeButterflyAVX512(
+				archsimd.LoadFloat64x8(p0), archsimd.LoadFloat64x8(p1), archsimd.LoadFloat64x8(p2), archsimd.LoadFloat64x8(p3))
+			e, f, g, h := computeButterflyAVX512(
+				archsimd.LoadFloat64x8(p4), archsimd.LoadFloat64x8(p5), archsimd.LoadFloat64x8(p6), archsimd.LoadFloat64x8(p7))
+			a.Add(e).Store(p0)
+			b.Add(f).Store(p1)
+			c.Add(g).Store(p2)
+			d.Add(h).Store(p3)
+			a.Sub(e).Store(p4)
+			b.Sub(f).Store(p5)
+			c.Sub(g).Store(p6)
+			d.Sub(h).Store(p7)
+		}
+	}
+}
+
 func transformHadamardAVX512(vectors [][8]float64) {
 	// Depth first, so that only the last passes leave the L1 cache.
 	if len(vectors)*8 > hadamardLeafLength {

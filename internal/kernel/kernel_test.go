@@ -213,6 +213,14 @@ func TestTransformHadamardRoundsAsRadix2(t *testing.T) {
 			actual := slices.Clone(input)
 			TransformHadamard(actual[1:][:length])
 			requireIdentical(t, "transform", actual, expected)
+			for partLength := max(1, length/256); partLength <= length; partLength *= 2 {
+				copy(actual, input)
+				for part := range slices.Chunk(actual[1:][:length], partLength) {
+					TransformHadamard(part)
+				}
+				FinishHadamard(actual[1:][:length], partLength)
+				requireIdentical(t, fmt.Sprint("parts of ", partLength), actual, expected)
+			}
 		})
 	}
 }

@@ -28,7 +28,7 @@ func RoundWords(words, errors []uint32, droppedBitCount int) {
 	}
 }
 
-// PackWords sets packed to the high bytes of words. The two may overlap if packed does not start after words.
+// PackWords sets packed to the high bytes of words. The two may start at the same address.
 func PackWords(packed []byte, words []uint32, byteWidth int) {
 	checkLength("packed", len(packed), len(words)*checkByteWidth(byteWidth))
 	if byteWidth == wordSize && !cpu.IsBigEndian {

@@ -9,6 +9,7 @@ func detectInstructionSet() instructionSet { return portable }
 func addVectorSIMD(_, _ []uint32) int                                        { return 0 }
 func applyMasksSIMD([]uint32, int, []byte, maskOperation) int                { return 0 }
 func scaleWithSignsSIMD([]float64, []byte, float64) int                      { return 0 }
+func finishHadamardSIMD([]float64, int) int                                  { return 0 }
 func transformHadamardSIMD([]float64) int                                    { return 0 }
 func sumSquaresSIMD[Value Float](*[normLaneCount]float64, []Value) int       { return 0 }
 func addTruncatedSIMD[Value Float]([]int64, []Value, float64) int            { return 0 }

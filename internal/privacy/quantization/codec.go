@@ -47,56 +47,6 @@ func NewCodec(parameters Parameters, seed [SeedSize]byte) *Codec {
 	}
 }
 
-// Encode overwrites vector, of length GetVectorLength, with the accumulator's
-// sum and patient count, and empties the accumulator. It adds no noise.
-// admittedCount is the number of the client's admitted patients, sampled or not:
-// it sets the clamp, which must not depend on the sampling coins. An empty
-// accumulator is valid. On error nothing changes.
-func (codec *Codec) Encode(vector []uint32, accumulator *Accumulator, admittedCount int) error {
-	parameters := codec.parameters
-	if err := codec.checkVectorLength(vector); err != nil {
-		return err
-	}
-	if len(accumulator.gradientSum) != parameters.ParameterCount || accumulator.clipNorm != parameters.ClipNorm {
-		return fmt.Errorf("accumulator has parameter_count %d and clip_norm %v, expected %d and %v",
-			len(accumulator.gradientSum), accumulator.clipNorm, parameters.ParameterCount, parameters.ClipNorm)
-	}
-	if err := parameters.CheckCohortSize(admittedCount); err != nil {
-		return err
-	}
-	if accumulator.patientCount > admittedCount {
-		return fmt.Errorf("accumulator holds more patients than admitted_count %d", admittedCount)
-	}
-
-	defer accumulator.Reset()
-	blockLength := codec.rotation.blockLength
-	block, clamp := accumulator.viewAsFloats()[:blockLength], int64(parameters.computeClamp(admittedCount))
-
-	// Both blocks are rotated in the memory of the first one's sums, which keeps them aligned and in the L2 cache.
-	lastStart := len(vector) - blockLength
-	codec.scaleCoordinates(block, accumulator, 0)
-	transformBlock(block, codec.rotation.firstSigns)
-	kernel.QuantizeValues(vector[:lastStart], block[:lastStart], clamp)
-	overlapLength := copy(block, block[lastStart:])
-	codec.scaleCoordinates(block[overlapLength:], accumulator, blockLength)
-	transformBlock(block, codec.rotation.lastSigns)
-	kernel.QuantizeValues(vector[lastStart:], block, clamp)
-	return nil
-}
-
-// scaleCoordinates sets values to the coordinates from offset on, before the
-// rotation. The patient count follows the gradient.
-func (codec *Codec) scaleCoordinates(values []float64, accumulator *Accumulator, offset int) {
-	if len(values) == 0 {
-		return
-	}
-	sum := accumulator.gradientSum[offset:min(offset+len(values), len(accumulator.gradientSum))]
-	kernel.ConvertFixedPoint(values[:len(sum)], sum, codec.unitsPerClipNorm/fixedPointOne)
-	if len(values) > len(sum) {
-		values[len(sum)] = float64(accumulator.patientCount) * countWeight * codec.unitsPerClipNorm
-	}
-}
-
 // Decode converts the sum modulo 2^32 of the survivors' encoded and noised vectors.
 func (codec *Codec) Decode(vector []uint32) (Sum, error) { return codec.decodeSum(nil, vector, false) }
 

@@ -5,7 +5,7 @@
 //
 //  1. [DeriveParameters] from the study's [Settings] and the roster.
 //  2. [Accumulator.AddGradient] for each sampled patient: clip and sum.
-//  3. [Codec.Encode]: rotate, scale, clamp and round.
+//  3. [Codec.StartEncoding] and [Encoder.EncodeBlock]: rotate, scale, clamp and round.
 //  4. noise.AddGaussian with [Parameters.Sigma], on every coordinate.
 //
 // The aggregator passes the unmasked sum to [Codec.DecodeDithered].

@@ -28,10 +28,20 @@ func newRotation(vectorLength int, seed [SeedSize]byte) rotation {
 	return rotation{blockLength: blockLength, firstSigns: signs[:signByteCount], lastSigns: signs[signByteCount:]}
 }
 
-// transformBlock is one of the two steps of the rotation, with firstSigns or lastSigns.
-func transformBlock(block []float64, signs []byte) {
-	kernel.ScaleWithSigns(block, signs, 1/math.Sqrt(float64(len(block))))
-	kernel.TransformHadamard(block)
+// partLength values fill half of a core's L2 cache.
+const partLength = 65536
+
+// transformBlock is one of the two steps of the rotation, with firstSigns or lastSigns. fillPart first sets the part of block
+// that begins at start. All but the last pass then work on that part while it is in the cache.
+func transformBlock(block []float64, signs []byte, fillPart func(part []float64, start int)) {
+	length := min(len(block), partLength)
+	for start := 0; start < len(block); start += length {
+		part := block[start:][:length]
+		fillPart(part, start)
+		kernel.ScaleWithSigns(part, signs[start/8:], 1/math.Sqrt(float64(len(block))))
+		kernel.TransformHadamard(part)
+	}
+	kernel.FinishHadamard(block, length)
 }
 
 func (rotation rotation) applyInverse(values []float64) {

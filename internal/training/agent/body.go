@@ -8,7 +8,7 @@ import (
 
 // bodyGuard ends a transport's access to the memory behind a request's body. A server can respond
 // before it has read the body, and the transport then keeps reading. Once the vector is recycled,
-// that memory holds another update before its noise and masks.
+// that memory holds another upload, which may be of another study or hospital.
 type bodyGuard struct {
 	mutex         sync.Mutex // guards isRevoked and readByteCount, and is held during each read
 	isRevoked     bool

@@ -4,13 +4,14 @@ import (
 	"sync"
 
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // bufferPool recycles the large buffers of all studies that have the same bufferShape.
 type bufferPool struct {
 	shape        bufferShape
 	accumulators sync.Pool // of empty *quantization.Accumulator
-	vectors      sync.Pool // of *[]uint32 with any content
+	vectors      sync.Pool // of *[]byte
 }
 
 type bufferShape struct {
@@ -34,17 +35,18 @@ func (pool *bufferPool) takeAccumulator() (*quantization.Accumulator, error) {
 	return quantization.NewAccumulator(pool.shape.parameterCount, pool.shape.clipNorm)
 }
 
-// returnAccumulator requires an empty accumulator, as Encode leaves it.
+// returnAccumulator requires an empty accumulator, as a finished Encoder leaves it.
 func (pool *bufferPool) returnAccumulator(accumulator *quantization.Accumulator) {
 	pool.accumulators.Put(accumulator)
 }
 
-// takeVector requires the same length in every call.
-func (pool *bufferPool) takeVector(length int) *[]uint32 {
-	if vector, found := pool.vectors.Get().(*[]uint32); found {
-		return vector
+// takeVector returns a vector with any content.
+func (pool *bufferPool) takeVector(maskedLength, bitWidth int) secagg.Vector {
+	size := secagg.ComputeVectorSize(maskedLength, bitWidth)
+	if buffer, found := pool.vectors.Get().(*[]byte); found && cap(*buffer) >= size {
+		return secagg.Vector{BitWidth: bitWidth, Bytes: (*buffer)[:size]}
 	}
-	return new(make([]uint32, length))
+	return secagg.Vector{BitWidth: bitWidth, Bytes: make([]byte, size)}
 }
 
-func (pool *bufferPool) returnVector(vector *[]uint32) { pool.vectors.Put(vector) }
+func (pool *bufferPool) returnVector(vector secagg.Vector) { pool.vectors.Put(&vector.Bytes) }

@@ -14,7 +14,7 @@ import (
 )
 
 // sealBlockLength is the number of coordinates that get their noise and masks, and are observed,
-// before the next ones are read. A block and its copies take 320 kB of the L2 cache.
+// before the next ones are read. A block and its copies take 256 kB of the L2 cache.
 const sealBlockLength = 16384
 
 // Trace holds copies of the vector, or of one block of it, at each step of Seal.
@@ -25,8 +25,13 @@ type Trace struct{ Encoded, Noised, Masked, RoundingError []uint32 }
 // valid only during the call.
 type Observer func(offset int, block Trace)
 
-// blockTracePool holds the *Trace whose slices an Observer receives.
-var blockTracePool = sync.Pool{New: func() any { return new(Trace) }}
+// sealBuffers holds one block, and the copies of it that an Observer receives.
+type sealBuffers struct {
+	block *[sealBlockLength]uint32
+	trace Trace
+}
+
+var sealBufferPool = sync.Pool{New: func() any { return &sealBuffers{block: new([sealBlockLength]uint32)} }}
 
 func (trace *Trace) recordBlock(offset int, block Trace) {
 	if offset == 0 {
@@ -68,8 +73,8 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 		return nil, err
 	}
 	buffers := update.attempt.getBuffers()
-	vector := buffers.takeVector(update.assignment.Context.GetMaskedLength())
-	sealedShares, err := update.maskSum(*vector, observe)
+	vector := buffers.takeVector(update.assignment.Context.GetMaskedLength(), update.bitWidth)
+	sealedShares, err := update.maskSum(vector, observe)
 	if err != nil {
 		return nil, update.attempt.wrapError("seal", err)
 	}
@@ -105,39 +110,43 @@ func (update *Update) waitForDeadline(ctx context.Context) error {
 }
 
 // maskSum overwrites vector with the rounded, masked, noised encoding of the accumulator.
-func (update *Update) maskSum(vector []uint32, observe Observer) (sealedShares []byte, err error) {
+func (update *Update) maskSum(vector secagg.Vector, observe Observer) (sealedShares []byte, err error) {
 	context := &update.assignment.Context
-	encodedLength := context.Parameters.GetVectorLength()
-	if err := update.attempt.announcement.getCodec(context).Encode(
-		vector[:encodedLength], update.accumulator, len(update.admitted),
-	); err != nil {
+	encodedLength, maskedLength := context.Parameters.GetVectorLength(), context.GetMaskedLength()
+	encoder, err := update.attempt.announcement.getCodec(context).StartEncoding(update.accumulator, len(update.admitted))
+	if err != nil {
 		return nil, err
 	}
 	masker, sealedShares, err := update.session.StartMasking(update.assignment)
 	if err != nil {
 		return nil, err
 	}
-	trace := blockTracePool.Get().(*Trace)
-	defer blockTracePool.Put(trace)
-	for offset := 0; offset < len(vector); offset += sealBlockLength {
-		block := vector[offset:min(offset+sealBlockLength, len(vector))]
+	buffers := sealBufferPool.Get().(*sealBuffers)
+	defer sealBufferPool.Put(buffers)
+	trace := &buffers.trace
+	for offset := 0; offset < maskedLength; offset += sealBlockLength {
+		block := buffers.block[:min(sealBlockLength, maskedLength-offset)]
 		coordinates := block[:min(max(encodedLength-offset, 0), len(block))]
+		encoder.EncodeBlock(coordinates)
 		if observe != nil {
 			trace.Encoded = append(trace.Encoded[:0], coordinates...)
 		}
 		if err := noise.AddGaussian(coordinates, context.Parameters.Sigma); err != nil {
 			return nil, err
 		}
-		if observe == nil {
-			masker.MaskBlock(block, update.bitWidth, nil)
-			continue
+		var roundingErrors []uint32
+		if observe != nil {
+			roundingErrors = slices.Grow(trace.RoundingError[:0], len(coordinates))[:len(coordinates)]
+			trace.Noised, trace.RoundingError = append(trace.Noised[:0], coordinates...), roundingErrors
 		}
-		trace.Noised = append(trace.Noised[:0], coordinates...)
-		trace.RoundingError = slices.Grow(trace.RoundingError[:0], len(coordinates))[:len(coordinates)]
-		masker.MaskBlock(block, update.bitWidth, trace.RoundingError)
-		kernel.AddVector(trace.Noised, trace.RoundingError)
-		trace.Masked = append(trace.Masked[:0], block...)
-		observe(offset, *trace)
+		masker.MaskBlock(block, update.bitWidth, roundingErrors)
+		vector.PackBlock(offset, block)
+		if observe != nil {
+			kernel.AddVector(trace.Noised, roundingErrors)
+			// The upload already has its own copy.
+			trace.Masked = block
+			observe(offset, *trace)
+		}
 	}
 	return sealedShares, nil
 }

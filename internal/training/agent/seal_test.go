@@ -31,7 +31,7 @@ func TestSealCoversEveryBlock(t *testing.T) {
 		mustSucceed(t, err)
 		mustSucceed(t, upload.Send(t.Context()))
 		if len(trace.Masked) != encodedLength+secagg.CheckCoordinateCount ||
-			!bytes.HasSuffix((<-fixture.uploads).body, secagg.PackVector(slices.Clone(trace.Masked), bitWidth).Bytes) {
+			!bytes.HasSuffix((<-fixture.uploads).body, secagg.PackVector(trace.Masked, bitWidth).Bytes) {
 			t.Errorf("encodedLength %d: the upload differs from the %d observed coordinates", encodedLength, len(trace.Masked))
 		}
 		if last := decodeTrace(t, update, &trace).Gradient[len(gradient)-1]; math.Abs(last-1) > 1e-4 {

@@ -28,20 +28,17 @@ type Upload struct {
 	// mayBeInSum is set by a request that sent its whole body and got no error response.
 	mayBeInSum atomic.Bool
 
-	mutex  sync.RWMutex // guards the fields below; each Send holds it for reading
-	vector secagg.Vector
-	// buffer is the memory of vector, or nil after Close.
-	buffer *[]uint32
+	mutex  sync.RWMutex  // guards vector; each Send holds it for reading
+	vector secagg.Vector // unset after Close
 }
 
-func newUpload(update *Update, buffer *[]uint32, sealedShares []byte) *Upload {
+func newUpload(update *Update, vector secagg.Vector, sealedShares []byte) *Upload {
 	contributor := &pomonav1.Contributor{ClientIndex: update.assignment.ClientIndex, SealedShares: sealedShares}
 	return &Upload{
 		attempt:  update.attempt,
 		header:   &pomonav1.UploadHeader{Attempt: update.attempt.GetID(), Contributors: []*pomonav1.Contributor{contributor}},
 		sendTime: update.schedule.sendTime,
-		vector:   secagg.PackVector(*buffer, update.bitWidth),
-		buffer:   buffer,
+		vector:   vector,
 	}
 }
 
@@ -84,7 +81,7 @@ func (upload *Upload) Submit(ctx context.Context) (*Receipt, error) {
 func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt *Receipt, err error) {
 	upload.mutex.RLock()
 	defer upload.mutex.RUnlock()
-	if upload.buffer == nil {
+	if upload.vector.Bytes == nil {
 		return nil, errors.New("the upload is closed")
 	}
 	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
@@ -161,10 +158,10 @@ func checkAccepted(acceptedIndexes []uint32, clientIndex uint32) error {
 func (upload *Upload) Close() {
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
-	if upload.buffer != nil {
-		upload.attempt.getBuffers().returnVector(upload.buffer)
+	if upload.vector.Bytes != nil {
+		upload.attempt.getBuffers().returnVector(upload.vector)
 	}
-	upload.vector, upload.buffer = secagg.Vector{}, nil
+	upload.vector = secagg.Vector{}
 }
 
 // Receipt shows that a relay has added a vector to a sum of its own. It does not retain the vector.

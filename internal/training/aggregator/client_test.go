@@ -167,7 +167,7 @@ func (participation *participation) sendUpload() (*pomonav1.UploadResponse, erro
 func (participation *participation) sendAlteredUpload(
 	header *pomonav1.UploadHeader, vector []uint32, continuation io.Reader,
 ) (*pomonav1.UploadResponse, error) {
-	packed := secagg.PackVector(slices.Clone(vector), participation.bitWidth)
+	packed := secagg.PackVector(vector, participation.bitWidth)
 	request, err := roundwire.NewUploadRequest(participation.client.study.t.Context(), participation.address, header, packed)
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@
 //     [NewRound], and sends each client its [Round.GetAssignment].
 //  3. Each client checks that the context names the weights that it trains on,
 //     supplies the keys listed by [Client.ListMissingKeys], and calls
-//     [Session.StartMasking], [Masker.MaskBlock] and [PackVector].
+//     [Session.StartMasking], [Masker.MaskBlock] and [Vector.PackBlock].
 //  4. The aggregator calls [Round.AddUpload] for each upload, then [Round.Close].
 //  5. Each trustee passes its [ClosedRound.BuildPrepareRequest] to
 //     [Trustee.Prepare]. The aggregator checks each signature with

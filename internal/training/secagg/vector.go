@@ -65,14 +65,24 @@ func ParseVector(encoded []byte, maskedLength int) (Vector, error) {
 }
 
 // PackVector returns the vector that has the high bitWidth bits of words, and their last CheckCoordinateCount whole.
-// It overwrites words, and uses their memory.
 func PackVector(words []uint32, bitWidth int) Vector {
-	vector := Vector{bitWidth, kernel.ViewBytes(words)[:ComputeVectorSize(len(words), bitWidth)]}
-	coordinates, check := vector.splitBytes()
-	checkStart := len(coordinates) / (bitWidth / 8)
-	kernel.PackWords(coordinates, words[:checkStart], bitWidth/8)
-	kernel.PackWords(check, words[checkStart:], wordSize)
+	vector := Vector{bitWidth, make([]byte, ComputeVectorSize(len(words), bitWidth))}
+	vector.PackBlock(0, words)
 	return vector
+}
+
+// PackBlock sets the coordinates from offset on to the high bits of words, and any check coordinates among them to whole words.
+func (vector Vector) PackBlock(offset int, words []uint32) {
+	coordinates, check := vector.splitBytes()
+	byteWidth := vector.BitWidth / 8
+	checkStart := len(coordinates) / byteWidth
+	if count := min(len(words), checkStart-offset); count > 0 {
+		kernel.PackWords(coordinates[offset*byteWidth:][:count*byteWidth], words[:count], byteWidth)
+		words, offset = words[count:], offset+count
+	}
+	if len(words) > 0 {
+		kernel.PackWords(check[(offset-checkStart)*wordSize:][:len(words)*wordSize], words, wordSize)
+	}
 }
 
 func (vector Vector) splitBytes() (coordinates, check []byte) {

@@ -1,8 +1,6 @@
 package budget
 
 import (
-	"slices"
-
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
@@ -23,26 +21,31 @@ func (shard *Shard) listBelowFloor(added *hold) (denied []patient.Index) {
 	return denied
 }
 
-// countExhausted returns how many of denied could not pay costUnits even if every hold were released. That includes the
-// patients of a policy without a cost, under which the study has reached its limit. It costs nothing if denied is empty.
-func (shard *Shard) countExhausted(denied []patient.Index, costUnits []uint64) uint64 {
-	if len(denied) == 0 {
+// samplesPerCohort bounds the patients whose holds one Reserve looks up. A round of 3 million patients can deny 100,000 while
+// 100 holds exist, and a lookup for each pair costs far more than the reservation. See journal/depleted-cohorts.md.
+const samplesPerCohort = 256
+
+// countExhausted returns how many of denied, out of namedCount patients, could not pay costUnits even if every hold were
+// released. That includes the patients of a policy without a cost, under which the study has reached its limit.
+//
+// It extrapolates from evenly spaced patients, each of whom stands for 1/samplesPerCohort of namedCount. That is exact for
+// a small cohort, and whenever holds cause all of the denials or none.
+func (shard *Shard) countExhausted(denied []patient.Index, namedCount uint64, costUnits []uint64) uint64 {
+	deniedCount := uint64(len(denied))
+	if deniedCount == 0 {
 		return 0
 	}
-	getPolicyID := func(index patient.Index) int { return int(shard.policyIDs[patient.GetSlot(index)]) }
-	// unheldUnits corresponds to denied. A sum does not depend on the order of the holds, which differs between replicas.
-	unheldUnits, deniedSet := make([]uint64, len(denied)), patient.NewSet(denied...)
-	for _, held := range shard.holdIndex.holds {
-		for _, index := range held.admitted.ListCommonMembers(deniedSet) {
-			position, _ := slices.BinarySearch(denied, index)
-			unheldUnits[position] += accounting.GetUnits(held.record.CostUnits, getPolicyID(index))
-		}
-	}
+	sampleCount := min(deniedCount, 1+samplesPerCohort*deniedCount/namedCount)
 	var exhaustedCount uint64
-	for position, index := range denied {
-		if units := accounting.GetUnits(costUnits, getPolicyID(index)); units == 0 || shard.readBalance(index)+unheldUnits[position] < units {
+	for position := range sampleCount {
+		index := denied[(2*position+1)*deniedCount/(2*sampleCount)]
+		policyID, unheldUnits := int(shard.policyIDs[patient.GetSlot(index)]), shard.readBalance(index)
+		for _, held := range shard.holdIndex.listHolds(index) {
+			unheldUnits += accounting.GetUnits(held.record.CostUnits, policyID)
+		}
+		if units := accounting.GetUnits(costUnits, policyID); units == 0 || unheldUnits < units {
 			exhaustedCount++
 		}
 	}
-	return exhaustedCount
+	return exhaustedCount * deniedCount / sampleCount
 }

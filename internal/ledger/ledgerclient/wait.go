@@ -46,7 +46,7 @@ func WaitForStatus(
 }
 
 // CheckRecovered returns nil if every group has a leader and all of its replicas
-// answer and have recovered, so that one more node may stop.
+// answer, have recovered and count in its quorums, so that one more node may stop.
 func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 	for _, group := range status.Groups {
 		for _, replica := range group.Replicas {
@@ -64,6 +64,11 @@ func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 			if !replica.Reachable {
 				return fmt.Errorf("the replica of %s on node %d does not answer",
 					sharding.MakeGroupID(group.Kind, group.Index), replica.NodeId)
+			}
+		}
+		for _, replica := range group.Replicas {
+			if len(replica.AbsentNodeIds) > 0 {
+				return fmt.Errorf("%s has not readmitted nodes %v", sharding.MakeGroupID(group.Kind, group.Index), replica.AbsentNodeIds)
 			}
 		}
 	}

@@ -26,9 +26,7 @@ import (
 
 const (
 	// maxSilence is how long a voter that may be running can be unreachable before it is recorded as absent.
-	maxSilence = 30 * time.Second
-	// maxProbedRoundTrip is the round trip, or the silence, above which an absent voter is not probed.
-	maxProbedRoundTrip = 2 * time.Second
+	maxSilence         = 30 * time.Second
 	probeIntervalTicks = ticksPerSecond / 5
 	// probeTimeoutTicks is how long a voter must ignore probes to be reported as silent.
 	probeTimeoutTicks = 2 * probeIntervalTicks
@@ -94,7 +92,7 @@ func (replica *Replica) isLost(nodeID uint64) bool {
 
 // tickAbsence makes a leader readmit the absent voters that answer, and otherwise record those that no present voter
 // reaches. One entry never does both, so the voters that are present in two consecutive memberships are a majority.
-// It sends nothing unless a voter has been lost or has returned.
+// It sends nothing unless a voter is lost or absent.
 func (replica *Replica) tickAbsence() {
 	if replica.tickCount%probeIntervalTicks != 0 || !replica.canChangeAbsence() {
 		return
@@ -105,9 +103,7 @@ func (replica *Replica) tickAbsence() {
 		switch {
 		case nodeID == replica.nodeID:
 		case slices.Contains(membership.Absent, nodeID):
-			if !replica.environment.IsStopped(nodeID) && replica.environment.GetRoundTrip(nodeID) < maxProbedRoundTrip {
-				replica.send(nodeID, &wire.ProbeRequest{})
-			}
+			replica.send(nodeID, &wire.ProbeRequest{})
 		case replica.isLost(nodeID):
 			suspectIDs = append(suspectIDs, nodeID)
 		default:

@@ -29,6 +29,8 @@ var (
 	gateChecks        = []check{archiveSimulation, gateTests}
 	replicationChecks = []check{replicationSimulation, replicaTests}
 	outageChecks      = []check{outageSimulation, replicaTests}
+	// The simulation rarely draws the schedules that these defects need.
+	scriptedChecks = []check{replicaTests}
 )
 
 var defects = []defect{
@@ -192,8 +194,8 @@ var defects = []defect{
 	},
 	{"absent_voter_acknowledges", absencePath, []string{"case raftpb.MsgAppResp, ", "case "}, outageChecks},
 	{"absent_voter_votes", absencePath, []string{", raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:", ":"}, outageChecks},
-	{"absent_voter_confirms_reads", absencePath, []string{" raftpb.MsgHeartbeatResp,", ""}, outageChecks},
-	{"absent_voter_accepts_handover", absencePath, []string{"return replica.isAbsent(replica.nodeID)", "return false"}, outageChecks},
+	{"absent_voter_confirms_reads", absencePath, []string{" raftpb.MsgHeartbeatResp,", ""}, scriptedChecks},
+	{"absent_voter_accepts_handover", absencePath, []string{"return replica.isAbsent(replica.nodeID)", "return false"}, scriptedChecks},
 	{"absent_voter_campaigns", "replication/replica/election.go", []string{" && !replica.isAbsent(replica.nodeID)", ""}, outageChecks},
 	{"absent_voter_counts_until_commit", absencePath, []string{
 		"replica.log.memberships[replica.log.countMemberships(replica.applied.Index)-1:]", "[]wire.Membership{replica.getAppliedMembership()}",
@@ -208,9 +210,9 @@ var defects = []defect{
 		"replica.recovery.committed.Absent", "replica.recovery.latest.Absent",
 		"slices.ContainsFunc(replica.recovery.listMemberships(),", "slices.ContainsFunc([]wire.Membership{replica.recovery.latest},",
 	}, outageChecks},
-	{"absent_voter_omitted_despite_excuse", recoveryPath, []string{"replica.listAbsentVoters(membership)", "membership.Absent"}, outageChecks},
+	{"absent_voter_omitted_despite_excuse", recoveryPath, []string{"replica.listAbsentVoters(membership)", "membership.Absent"}, scriptedChecks},
 	{"absent_voter_never_replaces_excused_one", absencePath, []string{"&& replica.environment.IsExcused(nodeID)\n", "&& false\n"}, outageChecks},
-	{"absent_voter_is_witness", "replication/replica/witness.go", []string{".ListPresentVoters()", ".Voters"}, outageChecks},
+	{"absent_voter_is_witness", "replication/replica/witness.go", []string{".ListPresentVoters()", ".Voters"}, scriptedChecks},
 	{"absent_voter_recorded_at_version_3", absencePath, []string{">= clusterversion.Fourth", ">= clusterversion.Third"}, outageChecks},
 	{"boot_record_ignores_term", bootPath, []string{" && replica.hardState.Term >= record.Term", ""}, outageChecks},
 	{"boot_record_ignores_position", bootPath, []string{"replica.log.contains(record.Last)", "true"}, outageChecks},
@@ -218,7 +220,7 @@ var defects = []defect{
 	{"boot_record_saved_only_at_start", "replication/replica/raftnode.go", []string{
 		"replica.saveBootRecord(term, last)", "_, _ = term, last",
 	}, outageChecks},
-	{"boot_record_with_stop_notice", "replication/replica/witness.go", []string{" || replica.bootStore != nil", ""}, outageChecks},
+	{"boot_record_with_stop_notice", "replication/replica/witness.go", []string{" || replica.bootStore != nil", ""}, scriptedChecks},
 	{"removal_not_confirmed", "replication/replica/membership.go", []string{
 		"\treplica.proposals.add(proposal{kind: proposalEmpty",
 		"if change != nil { change.done(nil); return }\nreplica.proposals.add(proposal{kind: proposalEmpty",

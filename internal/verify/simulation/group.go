@@ -116,6 +116,7 @@ func (group *group) observeReplica(observed *simulatedReplica) {
 		group.leadersByTerm[leadership.Term] = nodeID
 		group.reached.Term = max(group.reached.Term, leadership.Term)
 		group.simulation.IncrementCounter("election")
+		group.checkElection(observed)
 	} else if otherID != nodeID {
 		group.simulation.Fail(fmt.Errorf("group %d: nodes %d and %d both led term %d", group.id, otherID, nodeID, leadership.Term))
 	}

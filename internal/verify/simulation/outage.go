@@ -104,6 +104,25 @@ func (simulated *simulatedReplica) observeMessage(message *wire.Message) {
 	}
 }
 
+// checkElection finds at once a term that too few present voters know. A second leader of it would need several more faults.
+func (group *group) checkElection(leader *simulatedReplica) {
+	status, informedCount := leader.core.GetStatus(), 0
+	if len(status.Absent) == 0 || slices.ContainsFunc(group.simulation.nodes, func(node *node) bool { return node.isExcused }) {
+		return
+	}
+	for _, nodeID := range status.Voters {
+		// A voter that is down or recovering may have voted before.
+		voter := group.simulation.getNode(nodeID).getReplica(group.id)
+		if !slices.Contains(status.Absent, nodeID) && (voter == nil || !voter.hasRecovered || voter.core.GetLeadership().Term >= status.Term) {
+			informedCount++
+		}
+	}
+	if informedCount <= len(status.Voters)/2 || slices.Contains(status.Absent, leader.node.id) {
+		group.simulation.Fail(fmt.Errorf("group %d: node %d won term %d with %d present voters of %v, of which %v are absent",
+			group.id, leader.node.id, status.Term, informedCount, status.Voters, status.Absent))
+	}
+}
+
 func listOutageFaults() []fault {
 	return []fault{
 		{"outage", func(target *node, duration time.Duration) bool { return target.crash(2*time.Second + 2*duration) }},

@@ -22,6 +22,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
@@ -91,8 +92,8 @@ func (reconciler *Reconciler) Reconcile(ctx context.Context) error {
 		}
 	}
 	for _, grant := range unlistedGrants {
-		if listings[reconciler.Groups.GetLayout().GetDecisionGroup(grant.Study).GetIndex()] != nil && isAbandoned(grant, reconciler.ReadClock()) {
-			steps.Go(func() error { return reconciler.ReturnGrant(ctx, grant, current.policies, false) })
+		if listings[reconciler.Groups.GetLayout().GetDecisionGroup(grant.Study).GetIndex()] != nil {
+			steps.Go(func() error { return current.reconcileUnlistedGrant(ctx, grant) })
 		}
 	}
 	err = steps.Wait()
@@ -204,6 +205,30 @@ func (current *pass) reconcileStudy(ctx context.Context, study *statev1.OpenStud
 	return err
 }
 
+// reconcileUnlistedGrant returns a grant that no open study has, unless its study may be about to be created. A grant that is
+// closed and not yet returned is unlisted too, and must not delay the project's next study.
+func (current *pass) reconcileUnlistedGrant(ctx context.Context, grant *pomonav1.Grant) error {
+	if !isAbandoned(grant, current.ReadClock()) {
+		study, err := current.readStudy(ctx, grant.Study)
+		if err != nil && apierror.GetReason(err) != apierror.NotFound {
+			return err
+		}
+		if state := study.GetState(); state != pomonav1.StudyState_STUDY_STATE_STOPPED && state != pomonav1.StudyState_STUDY_STATE_COMPLETE {
+			return nil
+		}
+	}
+	return current.ReturnGrant(ctx, grant, current.policies, false)
+}
+
+func (reconciler *Reconciler) readStudy(ctx context.Context, name string) (*pomonav1.Study, error) {
+	result, err := reconciler.Groups.QueryDecisions(ctx, reconciler.Groups.GetLayout().GetDecisionGroup(name),
+		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStudy{GetStudy: &pomonav1.GetStudyRequest{Study: name}}})
+	if err != nil {
+		return nil, err
+	}
+	return result.Studies[0], nil
+}
+
 // isAhead reports whether first allows anything that second does not.
 func isAhead(first, second *statev1.StudyGrant) bool {
 	return second.IsQueued && !first.IsQueued || !accounting.CoversUnits(second.Units, first.Units)
@@ -214,12 +239,10 @@ func (current *pass) findPlan(ctx context.Context, name string) (*plan, error) {
 	if cached, found := current.plansByStudy.Load(name); found && cached.(*plan).policyVersion == version {
 		return cached.(*plan), nil
 	}
-	result, err := current.Groups.QueryDecisions(ctx, current.Groups.GetLayout().GetDecisionGroup(name),
-		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStudy{GetStudy: &pomonav1.GetStudyRequest{Study: name}}})
+	study, err := current.readStudy(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	study := result.Studies[0]
 	spec, err := studyspec.Parse(study.Spec)
 	if err != nil {
 		return nil, err

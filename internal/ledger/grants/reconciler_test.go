@@ -289,3 +289,16 @@ func TestExistingStudiesAreAdoptedBeyondTheShare(t *testing.T) {
 		t.Errorf("projects are %v, expected a personal one with nothing left", projects.Projects)
 	}
 }
+
+func TestClosedGrantReturnsWithoutATimeout(t *testing.T) {
+	ledger := newLedger(1)
+	ledger.createStudy("study", true)
+	ledger.stopStudy("study")
+	_, projects := ledger.readState()
+	closing := &statev1.DecisionCommand_CloseGrant{CloseGrant: &statev1.CloseGrant{Study: "study", Id: projects.Grants[0].Id}}
+	testutil.Must(ledger.ProposeDecision(t.Context(), layout.GetDecisionGroup("study"), &statev1.DecisionCommand{Operation: closing}))
+	testutil.RequireNoError(t, ledger.reconciler.Reconcile(t.Context()))
+	if _, grantCount := ledger.checkCopies(t); grantCount != 0 {
+		t.Errorf("%d grants are open, expected none", grantCount)
+	}
+}

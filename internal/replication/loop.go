@@ -60,6 +60,9 @@ type loop struct {
 	// touched has the runners with an event since their last flush.
 	touched   []*runner
 	nextBatch logBatch
+	// hedgeTimer runs while hedgingCount, the number of runners whose canHedge is set, is positive.
+	hedgeTimer   *time.Timer
+	hedgingCount int
 	// writeStartTime is zero unless a batch is being written.
 	writeStartTime, writeEndTime time.Time
 	tickCount                    int64
@@ -73,6 +76,7 @@ func newLoop(host *Host) *loop {
 		logResults:   make(chan logBatch, 1),
 		passRequests: make(chan struct{}, 1),
 		stopped:      make(chan struct{}),
+		hedgeTimer:   time.NewTimer(0),
 	}
 }
 
@@ -80,6 +84,7 @@ func (loop *loop) run() {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer func() {
 		ticker.Stop()
+		loop.hedgeTimer.Stop()
 		for len(loop.runners) > 0 {
 			loop.removeRunner(loop.runners[0])
 		}
@@ -95,6 +100,8 @@ func (loop *loop) run() {
 				return
 			}
 			loop.tickRunners()
+		case <-loop.hedgeTimer.C:
+			loop.hedgeRunners()
 		case written := <-loop.logResults:
 			loop.handleWrittenBatch(written)
 		case event := <-loop.mailbox:
@@ -135,6 +142,34 @@ func (loop *loop) shouldAwaitPoster() bool {
 	}
 	loop.isAwaitingPoster.Store(false)
 	return false
+}
+
+// setHedging stops the timer once no replica waits, so that it does not wake the loop after a prompt commit.
+func (loop *loop) setHedging(runner *runner, canHedge bool) {
+	switch {
+	case canHedge == runner.canHedge:
+	case canHedge:
+		if loop.hedgingCount++; loop.hedgingCount == 1 {
+			loop.hedgeTimer.Reset(replica.HedgeInterval)
+		}
+	default:
+		if loop.hedgingCount--; loop.hedgingCount == 0 {
+			loop.hedgeTimer.Stop()
+		}
+	}
+	runner.canHedge = canHedge
+}
+
+func (loop *loop) hedgeRunners() {
+	for _, runner := range loop.runners {
+		if runner.canHedge {
+			runner.core.HedgeRequests()
+			loop.touchRunner(runner)
+		}
+	}
+	if loop.hedgingCount > 0 {
+		loop.hedgeTimer.Reset(replica.HedgeInterval)
+	}
 }
 
 func (loop *loop) requestPass() {
@@ -183,6 +218,7 @@ func (loop *loop) flushRunners() {
 		for _, runner := range loop.touched {
 			if runner.isTouched = false; !runner.isRemoved {
 				runner.flush()
+				loop.setHedging(runner, runner.core.CanHedge())
 			}
 		}
 		clear(loop.touched)
@@ -225,6 +261,7 @@ func (loop *loop) removeRunner(removed *runner) {
 	})
 	batch.events = slices.DeleteFunc(batch.events, func(event event) bool { return event.runner == removed })
 	loop.runners = slices.DeleteFunc(loop.runners, func(other *runner) bool { return other == removed })
+	loop.setHedging(removed, false)
 	removed.isRemoved = true
 	close(removed.stopped)
 	removed.publishView(runnerView{isStopped: true})

@@ -21,7 +21,7 @@ type runner struct {
 	// bootFile is nil unless the host has a SameBootDirectory.
 	bootFile *bootFile
 	// These flags belong to the loop.
-	isTouched, isTicking, isRemoved bool
+	isTouched, isTicking, canHedge, isRemoved bool
 
 	// stopped is closed when the loop has made its last call to core.
 	stopped         chan struct{}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -21,6 +23,13 @@ type appendState struct {
 	// lastBulkIndex ends the last append on the bulk connection, until the follower has answered it.
 	// Meanwhile, small appends take that connection too, so that they stay in order.
 	lastBulkIndex uint64
+
+	// isDeferring is false for a prompt follower (prompt.go), which latencyStep helps to choose.
+	isDeferring bool
+	latencyStep time.Duration
+	// deferred is nil, or the union of the appends that have not been sent, whose entries have deferredBytes.
+	deferred      *raftpb.Message
+	deferredBytes int
 }
 
 func (replica *Replica) noteAppendResponse(response *raftpb.Message) {
@@ -41,8 +50,14 @@ func (replica *Replica) noteAppendResponse(response *raftpb.Message) {
 // for a follower to learn of a commit, and the next append or heartbeat tells it. So an empty append is
 // dropped if another append has left in the same tick. Raft repeats those that detect a lost message.
 func (replica *Replica) sendAppend(message *raftpb.Message) {
-	appends, entries := &replica.getPeer(message.GetTo()).appends, message.GetEntries()
-	start := wire.Position{Index: message.GetIndex(), Term: message.GetTerm()}
+	follower, entries, dataBytes := replica.getPeer(message.GetTo()), message.GetEntries(), 0
+	for _, entry := range entries {
+		dataBytes += len(entry.GetData())
+	}
+	if replica.deferAppend(follower, message, dataBytes) {
+		return
+	}
+	appends, start := &follower.appends, wire.Position{Index: message.GetIndex(), Term: message.GetTerm()}
 	switch {
 	case len(entries) == 0:
 		if appends.isAccepting && appends.lastTick == replica.tickCount {
@@ -51,10 +66,6 @@ func (replica *Replica) sendAppend(message *raftpb.Message) {
 	case start == appends.lastStart && replica.isProbing(message.GetTo()):
 		message.Entries = nil
 	default:
-		dataBytes := 0
-		for _, entry := range entries {
-			dataBytes += len(entry.GetData())
-		}
 		if appends.lastStart = start; dataBytes >= minBulkBytes || appends.lastBulkIndex != 0 {
 			appends.lastBulkIndex = start.Index + uint64(len(entries))
 		}

@@ -48,6 +48,8 @@ type handoverState struct {
 	preferred *peer
 	// latency estimates how long this replica would take to commit as leader.
 	latency time.Duration
+	// roundTrip is the round trip to the nearest quorum.
+	roundTrip time.Duration
 	// peakLatencies maps a node ID to the decaying maximum of the latencies that it reported to this leader.
 	peakLatencies map[uint64]time.Duration
 	// slowTickCount and preferredTickCount count the consecutive ticks at which
@@ -88,6 +90,10 @@ func (replica *Replica) getRank(nodeID uint64) int {
 		return index
 	}
 	return len(ranking)
+}
+
+func (replica *Replica) compareRanks(left, right *peer) int {
+	return cmp.Compare(replica.getRank(left.nodeID), replica.getRank(right.nodeID))
 }
 
 // findPreferredLeader returns the best successor that ranks before this leader and would not hand over again, or nil.
@@ -132,6 +138,7 @@ func (replica *Replica) ResignLeadership() bool {
 
 func (replica *Replica) startHandover(nodeID uint64) {
 	replica.handover.resetTickCounts()
+	replica.stopDeferring()
 	replica.node.TransferLeader(nodeID)
 	replica.processReady()
 }
@@ -173,7 +180,8 @@ func (replica *Replica) measureLatency() {
 		}
 	}
 	slices.Sort(roundTrips)
-	replica.handover.latency = max(replica.environment.GetSyncLatency(), replica.tickStalls(), roundTrips[len(voters)/2])
+	replica.handover.roundTrip = roundTrips[len(voters)/2]
+	replica.handover.latency = max(replica.environment.GetSyncLatency(), replica.tickStalls(), replica.handover.roundTrip)
 }
 
 // listCaughtUpMembers returns the other members that answer and have applied
@@ -210,9 +218,7 @@ func (replica *Replica) findSuccessor() *peer {
 	successors = slices.DeleteFunc(successors, func(voter *peer) bool {
 		return voter.latency >= fastest.latency+latencyTolerance
 	})
-	return slices.MinFunc(successors, func(left, right *peer) int {
-		return cmp.Compare(replica.getRank(left.nodeID), replica.getRank(right.nodeID))
-	})
+	return slices.MinFunc(successors, replica.compareRanks)
 }
 
 // updatePeakLatencies may be called only by a leader.

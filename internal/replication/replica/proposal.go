@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -13,6 +14,10 @@ const (
 	// With pipelineEntryCount entries uncommitted, commands wait and share the
 	// next entry, unless they already fill one.
 	pipelineEntryCount = 4
+	// A longer round trip allows one more entry, and one more round of reads, for each pipelineStep, up to maxPipelineStepCount.
+	// Otherwise a request would wait for half a round trip before it is sent.
+	pipelineStep         = 3 * time.Millisecond
+	maxPipelineStepCount = 60
 	// They wait for at most pipelineTicks after the last entry. On a slow disk, waiting for a commit would double their latency.
 	pipelineTicks = ticksPerSecond / 2
 	// outcomeTicks is how long a former leader waits to apply its own entries.
@@ -109,11 +114,15 @@ func (queue *proposalQueue) add(proposal proposal) {
 	queue.queuedBytes += proposal.getSize()
 }
 
+func (replica *Replica) countPipelineSteps() uint64 {
+	return min(uint64(replica.handover.roundTrip/pipelineStep), maxPipelineStepCount)
+}
+
 func (replica *Replica) flushProposals() {
 	queue := &replica.proposals
 	for len(queue.queued) > 0 && !replica.isHandingOver() {
 		uncommittedCount := replica.log.getLast().Index - replica.hardState.CommitIndex
-		if uncommittedCount >= pipelineEntryCount && queue.queuedBytes < replica.limits.MessageBytes &&
+		if uncommittedCount >= pipelineEntryCount+replica.countPipelineSteps() && queue.queuedBytes < replica.limits.MessageBytes &&
 			replica.tickCount < queue.lastEntryTick+pipelineTicks {
 			return
 		}

@@ -108,6 +108,11 @@ func (replica *Replica) stepRaft(message *raftpb.Message) {
 		if replica.isYielding() {
 			return
 		}
+	case raftpb.MsgHeartbeatResp:
+		if len(message.GetContext()) > 0 {
+			replica.handleConfirmation(message)
+			return
+		}
 	case raftpb.MsgAppResp:
 		replica.noteAppendResponse(message)
 	case raftpb.MsgApp:
@@ -134,7 +139,6 @@ func (replica *Replica) processReady() {
 		if ready.SoftState != nil {
 			replica.setSoftState(*ready.SoftState)
 		}
-		replica.confirmReads(ready.ReadStates)
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
@@ -171,6 +175,7 @@ func (replica *Replica) setSoftState(state raft.SoftState) {
 		replica.resetHandover()
 	case wasLeader && !replica.isLeader():
 		replica.noteLeaderContact()
+		replica.discardDeferredAppends()
 		replica.failUnproposed()
 		replica.failReads()
 		replica.failMembershipChanges()

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -15,13 +15,17 @@ const (
 )
 
 type readBatch struct {
-	// id is the ReadIndex context, and index the confirmed commit index.
+	// id increases with each batch of an incarnation. index is the commit index when the batch started.
 	id, index uint64
 	callbacks []func(error)
 }
 
 // readQueue holds reads in order: queued, then unconfirmed until a quorum has
 // acknowledged the leader, then confirmed until their index is applied.
+//
+// This is Raft's ReadIndex. A voter that answers a heartbeat with a batch's ID, in the leader's term, had not voted in a later
+// term when the batch started. If a majority has, no later leader had committed anything by then. The replica sends those
+// heartbeats itself, because RawNode would send each to all followers, and answer the responses with appends.
 type readQueue struct {
 	queued                 []func(error)
 	unconfirmed, confirmed []readBatch
@@ -46,25 +50,61 @@ func (replica *Replica) RequestRead(done func(error)) {
 
 func (replica *Replica) flushReads() {
 	queue := &replica.reads
-	// Raft answers a sole voter at once, even with the commit index of an
-	// earlier term, so the replica waits for its first entry itself.
-	if len(queue.queued) == 0 || len(queue.unconfirmed) >= pipelineReadCount || !replica.isReadyLeader() {
+	// Until its first entry is committed, a leader's commit index can be lower than its predecessor's.
+	if len(queue.queued) == 0 || uint64(len(queue.unconfirmed)) >= pipelineReadCount+replica.countPipelineSteps() || !replica.isReadyLeader() {
 		return
 	}
 	queue.lastID++
-	queue.unconfirmed = append(queue.unconfirmed, readBatch{id: queue.lastID, callbacks: queue.queued})
+	queue.unconfirmed = append(queue.unconfirmed, readBatch{id: queue.lastID, index: replica.hardState.CommitIndex, callbacks: queue.queued})
 	queue.queued = nil
-	replica.node.ReadIndex(binary.BigEndian.AppendUint64(nil, queue.lastID))
-	replica.processReady()
+	replica.requestConfirmations(false)
+	replica.confirmReads()
 }
 
-func (replica *Replica) confirmReads(states []raft.ReadState) {
-	queue := &replica.reads
-	for _, state := range states {
-		if len(queue.unconfirmed) > 0 && queue.unconfirmed[0].id == binary.BigEndian.Uint64(state.RequestCtx) {
-			queue.unconfirmed[0].index = state.Index
-			queue.confirmed = append(queue.confirmed, removePrefix(&queue.unconfirmed, 1)...)
+// requestConfirmations asks the prompt followers, or all voters, to confirm the newest batch, and with it the earlier ones.
+func (replica *Replica) requestConfirmations(includesAll bool) {
+	id := replica.reads.lastID
+	// A message is immutable, and its recipient is not encoded, so the voters share one.
+	request := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(replica.hardState.Term), Context: binary.BigEndian.AppendUint64(nil, id)}
+	hasOmittedVoter := false
+	for _, nodeID := range replica.getAppliedMembership().Voters {
+		if nodeID == replica.nodeID {
+			continue
 		}
+		if voter := replica.getPeer(nodeID); voter.appends.isDeferring && !includesAll {
+			hasOmittedVoter = true
+		} else if voter.confirmedReadID < id {
+			replica.send(nodeID, request)
+		}
+	}
+	if !hasOmittedVoter {
+		replica.hedge.sentReadID = id
+	}
+}
+
+// handleConfirmation handles the response to a heartbeat of requestConfirmations.
+func (replica *Replica) handleConfirmation(response *raftpb.Message) {
+	if replica.isLeader() && response.GetTerm() == replica.hardState.Term {
+		voter := replica.getPeer(response.GetFrom())
+		voter.confirmedReadID = max(voter.confirmedReadID, binary.BigEndian.Uint64(response.GetContext()))
+		replica.confirmReads()
+	}
+}
+
+func (replica *Replica) isConfirmedByQuorum(readID uint64) bool {
+	voters, confirmedCount := replica.getAppliedMembership().Voters, 0
+	for _, nodeID := range voters {
+		if nodeID == replica.nodeID || replica.getPeer(nodeID).confirmedReadID >= readID {
+			confirmedCount++
+		}
+	}
+	return confirmedCount > len(voters)/2
+}
+
+func (replica *Replica) confirmReads() {
+	queue := &replica.reads
+	for len(queue.unconfirmed) > 0 && replica.isConfirmedByQuorum(queue.unconfirmed[0].id) {
+		queue.confirmed = append(queue.confirmed, removePrefix(&queue.unconfirmed, 1)...)
 	}
 	replica.releaseReads()
 }
@@ -76,8 +116,8 @@ func (replica *Replica) releaseReads() {
 	}
 }
 
-// requeueReads restarts the unconfirmed reads after a membership change: Raft
-// counts acknowledgements only when one arrives, and none may be left to come.
+// requeueReads restarts the unconfirmed reads after a membership change:
+// confirmations are counted only when one arrives, and none may be left to come.
 func (queue *readQueue) requeueReads() {
 	for _, batch := range queue.unconfirmed {
 		queue.queued = append(queue.queued, batch.callbacks...)

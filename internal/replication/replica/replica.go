@@ -78,6 +78,7 @@ type Replica struct {
 	comparison    comparison
 	proposals     proposalQueue
 	reads         readQueue
+	hedge         hedgeState
 	deferredApply deferredApply
 	changes       []*membershipChange
 
@@ -101,6 +102,8 @@ type peer struct {
 	needsBarrier    bool
 	source          *transferSource
 	appends         appendState
+	// confirmedReadID is the newest read that the peer has confirmed to this replica as its leader.
+	confirmedReadID uint64
 	// snapshotBytes is the size of the pairs of the last snapshot that were read for the peer, until its transfers end.
 	snapshotBytes uint64
 	// stateHash is the latest one received.
@@ -209,6 +212,7 @@ func (replica *Replica) Tick() {
 		}
 		replica.tickHandover()
 		replica.tickAbsence()
+		replica.tickPromptFollowers()
 	default:
 		replica.tickElection()
 	}

@@ -44,10 +44,10 @@ type node struct {
 
 // simulatedReplica is one incarnation of a replica, and its [replica.Environment].
 type simulatedReplica struct {
-	node      *node
-	group     *group
-	core      *replica.Replica
-	isStopped bool
+	node                        *node
+	group                       *group
+	core                        *replica.Replica
+	isStopped, isHedgeScheduled bool
 	// workTimes and doneTimes hold the latest scheduled time for each queue.
 	workTimes, doneTimes [replica.QueueCount]time.Duration
 	// pendingWriteCount counts the writes that were submitted and have not run.
@@ -225,10 +225,21 @@ func (simulated *simulatedReplica) runOnThread(function func()) {
 		simulated.group.observeReplica(simulated)
 		if simulation.DrawChance(0.9) {
 			simulated.core.Flush()
+			simulated.scheduleHedge()
 		} else {
 			simulation.Schedule(simulation.DrawDuration(0, 2*time.Millisecond), func() { simulated.runInProcess(simulated.core.Flush) })
 		}
 	})
+}
+
+func (simulated *simulatedReplica) scheduleHedge() {
+	if !simulated.isHedgeScheduled && simulated.core.CanHedge() {
+		simulated.isHedgeScheduled = true
+		simulated.node.simulation.Schedule(replica.HedgeInterval, func() {
+			simulated.isHedgeScheduled = false
+			simulated.runOnThread(simulated.core.HedgeRequests)
+		})
+	}
 }
 
 func (simulated *simulatedReplica) Send(message *wire.Message) {

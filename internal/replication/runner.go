@@ -202,7 +202,7 @@ func (runner *runner) GetRoundTrip(nodeID uint64) time.Duration {
 
 func (runner *runner) GetSyncLatency() time.Duration { return runner.host.GetSyncLatency() }
 
-func (runner *runner) IsStopped(uint64) bool { return false }
+func (runner *runner) IsStopped(nodeID uint64) bool { return runner.host.network.IsStopped(nodeID) }
 
 func (runner *runner) GetClusterVersion() uint32 { return runner.host.config.GetClusterVersion() }
 

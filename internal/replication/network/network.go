@@ -65,9 +65,11 @@ type Network struct {
 	// unflushed has the senders that Send has used since the last Flush.
 	unflushed []*sender
 
-	// mutex guards peers, and orders additions to goroutines before Close.
+	// mutex guards peers and inboundCounts, and orders additions to goroutines before Close.
 	mutex sync.Mutex
 	peers map[uint64]*peer
+	// inboundCounts counts the open connections that each node has dialed.
+	inboundCounts map[uint64]int
 }
 
 type peer struct {
@@ -80,7 +82,7 @@ type peer struct {
 
 // New returns a network that dials peers on demand.
 func New(config Config) *Network {
-	network := &Network{config: config, startTime: time.Now(), peers: map[uint64]*peer{}}
+	network := &Network{config: config, startTime: time.Now(), peers: map[uint64]*peer{}, inboundCounts: map[uint64]int{}}
 	network.ctx, network.cancel = context.WithCancel(context.Background())
 	return network
 }
@@ -99,15 +101,16 @@ func (network *Network) getPeer(nodeID uint64) *peer {
 	found := network.peers[nodeID]
 	if found == nil {
 		ctx, cancel := context.WithCancel(network.ctx)
-		startSender := func(maxQueuedBytes int) *sender {
+		startSender := func(maxQueuedBytes int, redialsAtOnce bool) *sender {
 			sender := newSender(&network.config, nodeID, maxQueuedBytes)
+			sender.redialsAtOnce = redialsAtOnce
 			if ctx.Err() == nil {
 				network.goroutines.Go(func() { sender.run(ctx) })
 			}
 			return sender
 		}
 		found = &peer{
-			control: startSender(16 << 20), bulk: startSender(128 << 20), snapshot: startSender(64 << 20),
+			control: startSender(16<<20, true), bulk: startSender(128<<20, false), snapshot: startSender(64<<20, false),
 			cancel: cancel, roundTrip: latency.NewEstimator(time.Now()),
 		}
 		network.peers[nodeID] = found
@@ -153,6 +156,23 @@ func (network *Network) Flush() {
 // the node does not answer.
 func (network *Network) GetRoundTrip(nodeID uint64) time.Duration {
 	return network.getPeer(nodeID).roundTrip.GetEstimate(time.Now())
+}
+
+// IsStopped reports whether the process of nodeID appears to have ended: it has no connection to this node, and the last
+// dial was refused. A silent node is not stopped, and neither is one whose connection was only reset, or blocked in one direction.
+func (network *Network) IsStopped(nodeID uint64) bool {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	peer := network.peers[nodeID]
+	return peer != nil && peer.control.isRefused.Load() && network.inboundCounts[nodeID] == 0
+}
+
+func (network *Network) addInboundCount(nodeID uint64, count int) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if network.inboundCounts[nodeID] += count; network.inboundCounts[nodeID] == 0 {
+		delete(network.inboundCounts, nodeID)
+	}
 }
 
 // GetSentMessageCount returns the number of messages, pings and pongs that have been queued.

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -110,6 +111,34 @@ func TestHeartbeatsShareWritesAndBypassBlockedAppends(t *testing.T) {
 	}
 	if count := writeCount.Load(); count > groupCount/10 {
 		t.Errorf("%d heartbeats took %d writes", groupCount, count)
+	}
+}
+
+func TestPeerIsStoppedOnlyIfItRefusesAndHasNoConnection(t *testing.T) {
+	var dialErr atomic.Pointer[error]
+	var dialCount atomic.Int64
+	config := startReceiver(t, nil, func(*wire.Message) {})
+	config.Dial = func(context.Context, uint64, string) (net.Conn, error) {
+		dialCount.Add(1)
+		return nil, *dialErr.Load()
+	}
+	network := New(config)
+	defer network.Close()
+	for _, step := range []struct {
+		err             error
+		inboundCount    int
+		expectedStopped bool
+	}{{syscall.ECONNREFUSED, 0, true}, {syscall.ECONNREFUSED, 1, false}, {context.DeadlineExceeded, 0, false}} {
+		dialErr.Store(&step.err)
+		network.addInboundCount(2, step.inboundCount)
+		for endCount := dialCount.Load() + 2; dialCount.Load() < endCount; time.Sleep(time.Millisecond) {
+			network.Send(makeRaftMessage(0, raftpb.MsgHeartbeat))
+			network.Flush()
+		}
+		if network.IsStopped(2) != step.expectedStopped {
+			t.Errorf("%+v: IsStopped returned %t", step, !step.expectedStopped)
+		}
+		network.addInboundCount(2, -step.inboundCount)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,10 @@ type sender struct {
 	nodeID         uint64
 	maxQueuedBytes int
 	wakeup         chan struct{}
+	// redialsAtOnce makes the sender find out why a lasting connection has ended, without waiting for a message.
+	redialsAtOnce bool
+	// isRefused describes the last dial.
+	isRefused atomic.Bool
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex
@@ -114,9 +119,13 @@ func (sender *sender) run(ctx context.Context) {
 		case <-sender.wakeup:
 		}
 		connection, err := dialPeer(ctx, sender.config, sender.nodeID)
-		if err == nil {
+		if sender.isRefused.Store(isRefusal(err)); err == nil {
 			redialInterval = minRedialInterval
-			sender.serveConnection(ctx, connection)
+			startTime := time.Now()
+			if sender.serveConnection(ctx, connection); sender.redialsAtOnce && time.Since(startTime) > maxRedialInterval {
+				sender.wake()
+				continue
+			}
 			sender.wakeIfQueued()
 		} else {
 			sender.takeQueue()

@@ -8,8 +8,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -54,6 +56,12 @@ func dialPeer(ctx context.Context, config *Config, nodeID uint64) (net.Conn, err
 		return nil, fmt.Errorf("upgrade the connection to %s: %w", address, err)
 	}
 	return connection, nil
+}
+
+// isRefusal reports whether a dial has failed because no process accepts it. A proxy shows that by closing the connection.
+func isRefusal(err error) bool {
+	return slices.ContainsFunc([]error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF, io.ErrUnexpectedEOF},
+		func(target error) bool { return errors.Is(err, target) })
 }
 
 func requestUpgrade(connection net.Conn, address string, header http.Header) error {
@@ -105,6 +113,8 @@ func (network *Network) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		http.Error(writer, fmt.Sprintf("cannot upgrade %s: %v", request.Proto, err), http.StatusHTTPVersionNotSupported)
 		return
 	}
+	network.addInboundCount(from, 1)
+	defer network.addInboundCount(from, -1)
 	defer closeConnection(connection)
 	defer context.AfterFunc(network.ctx, func() { closeConnection(connection) })()
 	if err := network.readConnection(connection, from); errors.Is(err, wire.ErrMalformed) {

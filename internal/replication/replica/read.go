@@ -94,7 +94,7 @@ func (replica *Replica) handleConfirmation(response *raftpb.Message) {
 func (replica *Replica) isConfirmedByQuorum(readID uint64) bool {
 	voters, confirmedCount := replica.getAppliedMembership().Voters, 0
 	for _, nodeID := range voters {
-		if nodeID == replica.nodeID || replica.getPeer(nodeID).confirmedReadID >= readID {
+		if nodeID == replica.nodeID || replica.getPeer(nodeID).confirmedReadID >= readID && !replica.isAbsent(nodeID) {
 			confirmedCount++
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 func TestStatusFailsWheneverRoundsCannotRun(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Topology: localcluster.Topology{
-		LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1, HospitalCount: 4,
+		LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1, HospitalCount: 4, ZoneCount: 1,
 	}})
 	checkStatus := func(expectedExitCode int, expectedPattern string, flags ...string) {
 		t.Helper()
@@ -31,6 +31,7 @@ func TestStatusFailsWheneverRoundsCannotRun(t *testing.T) {
 	}
 	trustees := cluster.Trustees
 	checkStatus(0, `(?s)aggregator-0 +\S+ .*up.*trustee-3 +\S+ .*up.*The cluster is ready`, "--wait", "1m")
+	checkStatus(0, `(?s)would take the quorum of 3 of the ledger's 3 groups.*would take every archive location.*needs 3 of the 4 trustees`)
 
 	// With one trustee down rounds can run, but a rolling restart must not stop a second.
 	testutil.RequireNoError(t, trustees[0].Kill())

@@ -30,15 +30,17 @@ In the leader's profile, `memmove` and clearing memory were together 6% of its t
 ## Transfers
 
 A transfer's chunk had at least one whole value, and its timeout was at most 24 s. Raising the timeout only moves the limit, and delays the choice of another source. Instead, the source now sends a chunk that is too large for the link as
-ranges of its encoding. The size of an answer starts at 8 KiB, quadruples while answers take under 0.25 s, and halves above 0.75 s.
+ranges of its encoding. The size of an answer starts at 8 KiB. It quadruples while answers take under 0.25 s, halves while they take 2 s longer than the fastest, and otherwise grows by half.
 
 | Link | 12 MiB in three values, simulated | Before |
 | --- | --- | --- |
-| 20 kB/s | 691 s | Never |
-| 120 kB/s | 115 s | Never |
-| 120 kB/s, down for 40 s | 154 s, with no byte sent twice | Never |
+| 20 kB/s | 638 s | Never |
+| 120 kB/s | 110 s | Never |
+| 120 kB/s, down for 40 s | 152 s, with 2% of the bytes sent twice | Never |
 | 100 MB/s | 10 round trips | |
 
 The first version, with answers of at least 32 KiB, still failed at 20 kB/s: the receiver repeated its request every second, and the duplicates filled the link. Its timeout now follows the last answer's duration.
+
+The second stopped growing at 0.25 s. On a busy machine or with a slow disk every answer takes that long, whatever its size, so it would have stayed at 8 KiB: far slower than before the change.
 
 A timeout used to discard the whole snapshot. A transfer now waits for as long as it has run, up to a minute. That is the rent-or-buy rule: if the source is gone for good, the wait at most doubles the loss.

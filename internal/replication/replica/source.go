@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -14,13 +15,12 @@ import (
 const sourceIdleTicks = 10 * ticksPerSecond
 
 // A receiver fetches one answer in a round trip, and needs a second snapshot if the log outgrows its retention meanwhile. So
-// answers grow while each takes at most fastAnswerTicks beyond the round trip. They shrink while one takes longer than
-// slowAnswerTicks, so that the receiver's timeout measures a silent source, and not a slow link or a large value.
-// Their size is between 1/minAnswerDivisor and maxAnswerFactor times MessageBytes.
+// answers grow, and shrink only while one takes slowAnswerTicks longer than the fastest did. The receiver's timeout then
+// measures a silent source, and not a slow link or a large value. A delay that every answer has, such as a round trip or a
+// slow disk's, does not keep them small. Their size is between 1/minAnswerDivisor and maxAnswerFactor times MessageBytes.
 const (
 	fastAnswerTicks  = ticksPerSecond / 4
-	slowAnswerTicks  = ticksPerSecond * 3 / 4
-	answerGrowth     = 4
+	slowAnswerTicks  = 2 * ticksPerSecond
 	minAnswerDivisor = 128
 	maxAnswerFactor  = 8
 	// minAnswerBytes matters only with a tiny MessageBytes.
@@ -42,6 +42,8 @@ type transferSource struct {
 	answerBytes  uint64
 	requestTick  int64
 	latestOffset uint64
+	// minElapsedTicks is the shortest time from one request to the next.
+	minElapsedTicks int64
 
 	// The fields below belong to QueueTransfer while isReading is set.
 	log memoryLog
@@ -114,15 +116,21 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 // adaptAnswerSize handles a request, which repeats the last one if that one's answer is late or lost.
 func (replica *Replica) adaptAnswerSize(receiver *peer, isRepeated bool) {
 	source := receiver.source
-	transferTicks := replica.tickCount - source.requestTick - int64(replica.environment.GetRoundTrip(receiver.nodeID)/TickInterval)
-	if isRepeated || transferTicks > slowAnswerTicks {
+	elapsedTicks := replica.tickCount - source.requestTick
+	if !isRepeated && source.latestChunk != nil {
+		source.minElapsedTicks, source.requestTick = min(source.minElapsedTicks, elapsedTicks), replica.tickCount
+	}
+	switch {
+	case isRepeated || elapsedTicks-source.minElapsedTicks > slowAnswerTicks:
 		source.answerBytes /= 2
-	} else if transferTicks <= fastAnswerTicks {
-		source.answerBytes *= answerGrowth
+	case elapsedTicks <= fastAnswerTicks:
+		source.answerBytes *= 4
+	default:
+		// The receiver repeats a request after twice the last answer's time.
+		source.answerBytes += source.answerBytes / 2
 	}
 	messageBytes := replica.limits.MessageBytes
 	source.answerBytes = min(max(source.answerBytes, messageBytes/minAnswerDivisor, minAnswerBytes), maxAnswerFactor*messageBytes)
-	source.requestTick = replica.tickCount
 }
 
 // sendAnswer sends the latest chunk from offset on: all of it, unless that is over twice answerBytes.
@@ -149,12 +157,13 @@ func (replica *Replica) sendAnswer(receiver *peer, offset uint64) {
 }
 
 func (replica *Replica) openSource(request *wire.TransferRequest) *transferSource {
-	source := &transferSource{log: replica.log, startTick: replica.tickCount, header: wire.TransferChunk{
+	source := &transferSource{log: replica.log, header: wire.TransferChunk{
 		TransferID:  request.TransferID,
 		Term:        replica.hardState.Term,
 		CommitIndex: replica.hardState.CommitIndex,
 		Last:        replica.log.getLast(),
 	}}
+	source.startTick, source.requestTick, source.minElapsedTicks = replica.tickCount, replica.tickCount, math.MaxInt32
 	// Logs that share a position agree up to it, and all agree on what is committed.
 	if replica.log.contains(request.Last) {
 		source.previous = request.Last

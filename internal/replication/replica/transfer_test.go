@@ -11,9 +11,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
-// runTransfer copies three large values over a link of bytesPerSecond, which loses everything while isDown returns true for
-// the second. It returns the duration in seconds, and the ratio of the bytes sent to those of the values.
-func runTransfer(t *testing.T, bytesPerSecond int64, isDown func(second int64) bool) (seconds int64, overhead float64) {
+// runTransfer copies three large values over a link of bytesPerSecond, which carries requests only every delayTicks, and
+// loses everything while isDown returns true for the second. It returns the duration in seconds, and the ratio of the bytes sent to those of the values.
+func runTransfer(t *testing.T, bytesPerSecond, delayTicks int64, isDown func(second int64) bool) (seconds int64, overhead float64) {
 	const valueCount, valueBytes = 3, 4 << 20
 	source, receiver := newScriptedGroup(t), newScriptedGroup(t)
 	source.limits.CheckpointBytes, source.clusterVersion = valueBytes/4, clusterversion.Fourth
@@ -39,7 +39,9 @@ func runTransfer(t *testing.T, bytesPerSecond int64, isDown func(second int64) b
 		receiver.Tick()
 		receiver.runTasks()
 		var requests []*wire.Message
-		requests, receiver.sent = receiver.sent, nil
+		if tick%delayTicks == 0 {
+			requests, receiver.sent = receiver.sent, nil
+		}
 		if isDown(tick / ticksPerSecond) {
 			link = nil
 			continue
@@ -71,14 +73,22 @@ func runTransfer(t *testing.T, bytesPerSecond int64, isDown func(second int64) b
 func TestTransferWaitsForALargeValueOnASlowLink(t *testing.T) {
 	// One value takes 210 s, 35 s and 0.04 s.
 	for bytesPerSecond, maxSeconds := range map[int64]int64{20_000: 700, 120_000: 130, 100_000_000: 1} {
-		if seconds, _ := runTransfer(t, bytesPerSecond, func(int64) bool { return false }); seconds > maxSeconds {
+		if seconds, _ := runTransfer(t, bytesPerSecond, 1, func(int64) bool { return false }); seconds > maxSeconds {
 			t.Errorf("at %d bytes a second, the transfer takes %d s, expected at most %d", bytesPerSecond, seconds, maxSeconds)
 		}
 	}
 }
 
+func TestTransferIsNotKeptSlowByADelayOfEveryAnswer(t *testing.T) {
+	for _, delayTicks := range []int64{ticksPerSecond / 2, ticksPerSecond * 5 / 2} {
+		if seconds, _ := runTransfer(t, 100_000_000, delayTicks, func(int64) bool { return false }); seconds*ticksPerSecond > 20*delayTicks {
+			t.Errorf("with a delay of %d ticks, the transfer takes %d s, expected at most 20 delays", delayTicks, seconds)
+		}
+	}
+}
+
 func TestTransferResumesAfterAnOutageOfTheLink(t *testing.T) {
-	if _, overhead := runTransfer(t, 120_000, func(second int64) bool { return second >= 50 && second < 90 }); overhead > 1.05 {
+	if _, overhead := runTransfer(t, 120_000, 1, func(second int64) bool { return second >= 50 && second < 90 }); overhead > 1.05 {
 		t.Errorf("the source sent %.2f times the values' bytes, expected no repetition", overhead)
 	}
 }

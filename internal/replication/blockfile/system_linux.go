@@ -17,10 +17,15 @@ func allocateSpace(descriptor uintptr, offset, length int64) error {
 	return runOptionalCall("fallocate", func() error { return unix.Fallocate(int(descriptor), 0, offset, length) })
 }
 
+// punchHole ignores a full disk, on which the file system may lack a block for the split extent.
 func punchHole(descriptor uintptr, offset, length int64) error {
-	return runOptionalCall("fallocate", func() error {
+	err := runOptionalCall("fallocate", func() error {
 		return unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})
+	if errors.Is(err, unix.ENOSPC) {
+		return nil
+	}
+	return err
 }
 
 func truncateFile(descriptor uintptr, size int64) error {

@@ -21,7 +21,8 @@ func BenchmarkServeModel(b *testing.B) {
 	var before, after syscall.Rusage
 	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	for b.Loop() {
-		response := testutil.Must(sendRequest(client, request))
+		response, err := sendRequest(client, request)
+		testutil.RequireNoError(b, err)
 		buffer = testutil.Must(appendBody(buffer[:0], response, int64(len(file))))
 		response.Body.Close()
 	}

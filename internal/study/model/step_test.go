@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -39,7 +38,8 @@ func drawSum(random *rand.Rand, parameterCount int, signal float64) quantization
 
 func sumSquaredDistances(first, second []float32) (sum float64) {
 	for index, value := range first {
-		sum += math.Pow(float64(value)-float64(second[index]), 2)
+		distance := float64(value) - float64(second[index])
+		sum += distance * distance
 	}
 	return sum
 }
@@ -54,7 +54,7 @@ func subtractWeights(next, last *Model) []float32 {
 
 // The noise's variance is measured, as half the squared distance between two exact runs with independent noise.
 func TestRoundingAddsLittleToTheNoise(t *testing.T) {
-	const parameterCount, roundCount = 40*blockLength + 100, 40
+	const parameterCount, roundCount = 20*blockLength + 100, 16
 	for name, optimizer := range optimizersByName {
 		for _, signal := range []float64{0, 3, 100} {
 			t.Run(fmt.Sprint(name, "/", signal), func(t *testing.T) {

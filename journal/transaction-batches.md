@@ -64,4 +64,38 @@ the reads would gain, and all would pay.
 
 ## Measurements
 
-MEASUREMENTS
+All runs are single ones on a shared 32-core virtual machine, whose host took 30 to 67% of the CPU time for most of the work. Only the runs
+below had little of that. They preceded the shards' second tick and the changes to Raft's messages. The load is `transactions.json` on the production
+topology, cut to 15 s and 300,000 patients; its CPU time includes the enrollment, and in the second run a profiler.
+
+| | Before | Leaders on one node, and these changes |
+| --- | --- | --- |
+| Ledger CPU for each transaction | 4.5 ms | 1.76 ms |
+| Its p99 | 51 ms | 642 ms, which **failed** the criterion |
+| Hot keys, 1 caller | 265/s | 363/s |
+| Hot keys, 12 callers on 2 clients | 987/s | 2,159/s |
+| Hot keys, 12 callers on 12 clients | Not run | 2,660/s |
+| Hot keys, 64 callers on 12 clients | Not run | 8,192/s |
+
+The cause of that p99 was not found, because no later run had a quiet host. A build was running on the same disk. The candidates are a wait
+for the archive, which has 175 ms to write before a decision group's share is spent, and admission: one dominant caller starts at the lowest limit of 64, and
+paced calls keep about that many in progress.
+
+A run with 700 transactions a second, in which the leader was killed, paused and cut off in turn, had no violation in 27,843 transactions.
+It was starved of CPU, and failed its latency criteria.
+
+## What remains
+
+The profile of the 1.76 ms run had 1.44 ms for each transaction, and is flat:
+
+| | ms |
+| --- | --- |
+| The shards' state machines on five replicas: 11 holds each, at 4 µs for a hold and its settlement | 0.22 |
+| The decision group's, with the history | 0.19 |
+| Raft's loop, log and network, at about 5,000 entries a second | 0.45 |
+| The RPCs and the coordinator | 0.3 |
+| The scheduler, the collector, the archive and the budget reads | 0.3 |
+
+Two options were estimated and not built. One hold record for each batch would save about 0.1 ms here and a third of that at the consortium's
+four patients, but reads, merges and restores would all need a second kind of hold. One client queue for all groups of a leader would save
+about 1,500 RPCs a second, or 0.2 cores, but lets a slow group delay the others' calls.

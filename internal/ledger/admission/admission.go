@@ -101,10 +101,9 @@ type Controller struct {
 	shedding.Log
 
 	mutex sync.Mutex // guards the fields below, and all tickets
-	// roundLane has all calls but the rounds and direct transactions of the decision groups of slowLanes.
+	// roundLane has all calls but those of the decision groups that have a lane of their own in groupLanes.
 	roundLane
-	slowLanes  map[sharding.GroupID]*roundLane
-	slowGroups slowGroupDetector
+	groupLanes map[sharding.GroupID]*roundLane
 	coreCount  int
 	// usage leaves out the calls of rounds.
 	usage          tenantUsage
@@ -124,8 +123,7 @@ func NewController() *Controller {
 func newControllerForCores(coreCount int) *Controller {
 	return &Controller{
 		roundLane:  *newRoundLane(coreCount),
-		slowLanes:  map[sharding.GroupID]*roundLane{},
-		slowGroups: newSlowGroupDetector(),
+		groupLanes: map[sharding.GroupID]*roundLane{},
 		coreCount:  coreCount,
 		usage:      tenantUsage{},
 		bottleneck: pomonav1.Resource_RESOURCE_CPU,
@@ -144,9 +142,6 @@ func (controller *Controller) AdmitCall(ctx context.Context, request Request) (f
 	finishCall = func() {
 		controller.mutex.Lock()
 		defer controller.mutex.Unlock()
-		if ticket.TransactionGroup != 0 {
-			controller.slowGroups.recordCall(ticket.TransactionGroup, time.Since(ticket.startTime))
-		}
 		pool.finishTicket(ticket)
 	}
 	if request.Priority != PriorityRound {
@@ -246,12 +241,13 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 	controller.backlog = backlog
 	resource, pressure := backlog.findBottleneck()
 	controller.updateRounds(max(backlog.getLogDelay(), backlog.PeerDelay), pressure)
-	controller.updateSlowLanes(backlog, pressure)
+	roundPressure := pressure
 	controller.usage.decayCosts()
 	controller.burstAllowance = minCostLimit + controller.usage.sumCosts()
 	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant != "" {
 		pressure *= dominantTargetDivisor
 	}
+	controller.updateGroupLanes(roundPressure, pressure)
 	controller.smallPool.updateLimit(pressure)
 	controller.largePool.updateLimit(pressure)
 	if pressure > 1 {

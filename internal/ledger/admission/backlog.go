@@ -32,6 +32,8 @@ type Backlog struct {
 	CommitDelay, ApplyDelay time.Duration
 	// DelaysBySlowGroup has the commit delay of each such decision group.
 	DelaysBySlowGroup map[sharding.GroupID]time.Duration
+	// LedGroups has the groups that the node leads.
+	LedGroups []sharding.GroupID
 	// PeerDelay is the longest that another leader, as a follower in those groups, has not acknowledged an entry.
 	PeerDelay time.Duration
 	// SyncDelay is the duration of a sync of the node's own disk.
@@ -75,6 +77,9 @@ func (controller *Controller) FollowBacklog(ctx context.Context, host ReplicaHos
 		backlog := Backlog{SchedulingDelay: scheduler.measureDelay(), SyncDelay: host.GetSyncLatency(), WriteDelay: host.GetWriteLatency()}
 		statuses, now := host.ListStatuses(), time.Now()
 		backlog.CommitDelay, backlog.ApplyDelay = logs.measureDelays(statuses, now)
+		for id := range logs.lagsByGroup {
+			backlog.LedGroups = append(backlog.LedGroups, sharding.GroupID(id))
+		}
 		backlog.DelaysBySlowGroup = logs.listSlowDecisionGroups(now)
 		backlog.PeerDelay = peers.measureDelay(statuses, backlog.DelaysBySlowGroup, now)
 		controller.UpdateLimit(backlog)

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -9,8 +8,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
+// groupLimitDivisor divides the idle limit of one group's transactions, so that a burst over four groups is no larger
+// than one in the common lane.
+const groupLimitDivisor = 4
+
 // roundLane admits the rounds and direct transactions of some decision groups. A group that waits for its own followers
-// has a lane of its own, so that its delay sheds only its own work. The controller's mutex guards every lane.
+// has a lane of its own, so that its delay sheds only its own work. So has a group that another node leads, for its direct
+// transactions. The controller's mutex guards every lane.
 type roundLane struct {
 	smallPool, largePool, roundPool pool
 	rounds                          roundGate
@@ -29,21 +33,32 @@ func newRoundLane(coreCount int) *roundLane {
 // selectLane requires the mutex.
 func (controller *Controller) selectLane(group sharding.GroupID) *roundLane {
 	if _, isSlow := controller.backlog.DelaysBySlowGroup[group]; isSlow {
-		return controller.slowLanes[group]
+		return controller.getGroupLane(group)
 	}
 	return &controller.roundLane
 }
 
-// selectTransactionLane is selectLane for direct transactions, which this node may forward. It requires the mutex.
+// selectTransactionLane is selectLane for direct transactions, or for other calls if group is zero. Only a group's leader
+// can tell the group's delay from its own, so the calls that a node forwards never adapt the limit of any others. The
+// caller holds the mutex.
 func (controller *Controller) selectTransactionLane(group sharding.GroupID) *roundLane {
-	if controller.slowGroups.isSlowGroup(group) {
-		return controller.slowLanes[group]
+	if group != 0 && !slices.Contains(controller.backlog.LedGroups, group) {
+		return controller.getGroupLane(group)
 	}
 	return controller.selectLane(group)
 }
 
-// IsSlowGroup reports whether the direct transactions of a decision group have limits of their own.
-func (controller *Controller) IsSlowGroup(group sharding.GroupID) bool {
+// getGroupLane requires the mutex.
+func (controller *Controller) getGroupLane(group sharding.GroupID) *roundLane {
+	if controller.groupLanes[group] == nil {
+		lane, limit := newRoundLane(controller.coreCount), newCostLimit(max(controller.coreCount/groupLimitDivisor, 1), 1)
+		controller.groupLanes[group], lane.smallPool.limit, lane.largePool.limit = lane, limit, limit
+	}
+	return controller.groupLanes[group]
+}
+
+// HasOwnLimits reports whether the direct transactions of a decision group have limits of their own.
+func (controller *Controller) HasOwnLimits(group sharding.GroupID) bool {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	return controller.selectTransactionLane(group) != &controller.roundLane
@@ -60,7 +75,7 @@ func (controller *Controller) getRoundBottleneck(round Round) pomonav1.Resource 
 // findStudyLane returns the lane that has decided the study's latest round. It requires the mutex.
 func (controller *Controller) findStudyLane(studyName string) *roundLane {
 	latest := &controller.roundLane
-	for _, lane := range controller.slowLanes {
+	for _, lane := range controller.groupLanes {
 		study, other := lane.rounds.studies[studyName], latest.rounds.studies[studyName]
 		if study != nil && (other == nil || study.decisionTime.After(other.decisionTime)) {
 			latest = lane
@@ -69,25 +84,24 @@ func (controller *Controller) findStudyLane(studyName string) *roundLane {
 	return latest
 }
 
-// updateSlowLanes keeps the lane of a group that has recovered until its calls have ended and its studies are forgotten,
-// so that a group that is slow again keeps its measurements. The caller holds the mutex.
-func (controller *Controller) updateSlowLanes(backlog Backlog, pressure float64) {
-	controller.slowGroups.updateGroups(time.Now())
-	slowIDs := slices.AppendSeq(slices.Collect(maps.Keys(backlog.DelaysBySlowGroup)), maps.Keys(controller.slowGroups.sampleTimesBySlowGroup))
-	for _, id := range slowIDs {
-		if controller.slowLanes[id] == nil {
-			controller.slowLanes[id] = newRoundLane(controller.coreCount)
-		}
+// updateGroupLanes keeps the lane of a group that is not slow until its calls have ended, its studies are forgotten and any
+// limit that it uses has recovered, so that a group that is slow again keeps its measurements. The caller holds the mutex.
+func (controller *Controller) updateGroupLanes(roundPressure, transactionPressure float64) {
+	backlog := controller.backlog
+	for id := range backlog.DelaysBySlowGroup {
+		controller.getGroupLane(id)
 	}
-	for id, lane := range controller.slowLanes {
-		lane.updateRounds(backlog.DelaysBySlowGroup[id]+backlog.ApplyDelay, pressure)
+	for id, lane := range controller.groupLanes {
+		lane.updateRounds(backlog.DelaysBySlowGroup[id]+backlog.ApplyDelay, roundPressure)
 		callCount := lane.roundPool.runningCount + lane.roundPool.waitingCount
+		_, isNeeded := backlog.DelaysBySlowGroup[id]
 		for _, pool := range []*pool{&lane.smallPool, &lane.largePool} {
-			pool.updateLimit(max(pressure, lane.peakLogPressure))
+			pool.updateLimit(max(transactionPressure, lane.peakLogPressure))
 			callCount += pool.runningCount + pool.waitingCount
+			isNeeded = isNeeded || pool.limit.value < pool.limit.idleValue && !slices.Contains(backlog.LedGroups, id)
 		}
-		if !slices.Contains(slowIDs, id) && callCount+len(lane.rounds.studies) == 0 {
-			delete(controller.slowLanes, id)
+		if !isNeeded && callCount+len(lane.rounds.studies) == 0 {
+			delete(controller.groupLanes, id)
 		}
 	}
 }

@@ -99,9 +99,9 @@ func TestLaneOfARecoveredGroupIsRemovedWithItsStudies(t *testing.T) {
 			t.Fatal(refusal)
 		}
 		for _, expectedCount := range []int{1, 0} {
-			controller.UpdateLimit(Backlog{})
-			if len(controller.slowLanes) != expectedCount || controller.selectLane(round.Group) != &controller.roundLane {
-				t.Errorf("%d slow lanes remain, expected %d that get no new round", len(controller.slowLanes), expectedCount)
+			controller.UpdateLimit(Backlog{LedGroups: []sharding.GroupID{round.Group}})
+			if len(controller.groupLanes) != expectedCount || controller.selectLane(round.Group) != &controller.roundLane {
+				t.Errorf("%d slow lanes remain, expected %d that get no new round", len(controller.groupLanes), expectedCount)
 			}
 			time.Sleep(2 * studyRetention)
 		}

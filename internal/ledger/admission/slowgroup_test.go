@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,7 +18,8 @@ func TestSlowDecisionGroupKeepsTheLimitOfOtherTransactions(t *testing.T) {
 			other := slow
 			other.TransactionGroup = sharding.MakeDecisionGroupID(0)
 			backlog := Backlog{DelaysBySlowGroup: map[sharding.GroupID]time.Duration{slow.TransactionGroup: commitDelay}}
-			initialLimit := controller.selectPool(other).limit.value
+			backlog.LedGroups = []sharding.GroupID{slow.TransactionGroup, other.TransactionGroup}
+			initialLimit := controller.smallPool.limit.value
 			controller.UpdateLimit(backlog)
 			for range 20 {
 				finishCall := testutil.Must(controller.AdmitCall(t.Context(), slow))
@@ -36,76 +36,31 @@ func TestSlowDecisionGroupKeepsTheLimitOfOtherTransactions(t *testing.T) {
 	}
 }
 
-// runTransactions makes one call at a time for each decision group, for 20 s. A group's calls take its element of durations.
-func runTransactions(t *testing.T, controller *Controller, durations ...time.Duration) {
-	var callers sync.WaitGroup
-	endTime := time.Now().Add(20 * time.Second)
-	for index, duration := range durations {
-		callers.Go(func() {
-			for time.Now().Before(endTime) {
-				finishCall := testutil.Must(controller.AdmitCall(t.Context(), makeTransactionRequest(uint32(index))))
-				time.Sleep(duration)
-				finishCall()
-			}
-		})
-	}
-	for time.Now().Before(endTime) {
-		time.Sleep(UpdateInterval)
-		controller.UpdateLimit(Backlog{})
-	}
-	callers.Wait()
-}
-
 func makeTransactionRequest(groupIndex uint32) Request {
 	return Request{Tenant: "north", Priority: PriorityNew, Cost: 1, TransactionGroup: sharding.MakeDecisionGroupID(groupIndex)}
 }
 
-// The node leads no group. Eight callers of the slow group finish more calls in each update than the other group's one.
-func TestGroupThatIsSlowBesideAPromptOneGetsItsOwnLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller, other, slow := newControllerForCores(2), makeTransactionRequest(0), makeTransactionRequest(1)
-		initialLimit := controller.selectPool(other).limit.value
-		for range 40 {
-			var finishCalls []func()
-			for range 8 {
-				finishCalls = append(finishCalls, testutil.Must(controller.AdmitCall(t.Context(), slow)))
-			}
-			time.Sleep(3 * targetCallDuration)
-			for _, finishCall := range append(finishCalls, testutil.Must(controller.AdmitCall(t.Context(), other))) {
-				finishCall()
-			}
-			controller.UpdateLimit(Backlog{})
-		}
-		if slowLimit, limit := controller.selectPool(slow).limit.value, controller.selectPool(other).limit.value; slowLimit != minCostLimit || limit != initialLimit {
-			t.Errorf("the slow group's limit is %v and the other's %v, expected %v and %v", slowLimit, limit, minCostLimit, initialLimit)
-		}
-		if runTransactions(t, controller, time.Millisecond, time.Millisecond); len(controller.slowLanes) > 0 {
-			t.Error("the group has its own limit after it has recovered")
-		}
-	})
-}
-
-func TestGroupsThatAreAllSlowShareOneLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller := newControllerForCores(2)
-		runTransactions(t, controller, time.Millisecond, 2*targetCallDuration)
-		if runTransactions(t, controller, targetCallDuration/2, targetCallDuration/2); len(controller.slowLanes) > 0 {
-			t.Error("a group keeps its own limit although it is no slower than the other")
-		}
-		if runTransactions(t, controller, targetCallDuration/2, 2*targetCallDuration, 3*targetCallDuration); len(controller.slowLanes) > 0 {
-			t.Errorf("%d groups have their own limits, expected none", len(controller.slowLanes))
-		}
-	})
-}
-
-// This test shows an open bug, and is expected to fail: without a call of another group, the node may be the slow one.
+// The node leads only the other group, which has no call that could show that the node itself is prompt.
 func TestForwardedTransactionsOfASlowGroupKeepTheLimitOfOthers(t *testing.T) {
-	controller, other := newControllerForCores(2), Request{Cost: 1, TransactionGroup: sharding.MakeDecisionGroupID(0)}
-	initialLimit := controller.selectPool(other).limit.value
-	controller.selectPool(Request{Cost: 1, TransactionGroup: sharding.MakeDecisionGroupID(1)}).limit.recordCall(1, 3*targetCallDuration)
-	controller.UpdateLimit(Backlog{})
-	if limit := controller.selectPool(other).limit.value; limit >= initialLimit {
-		t.Fatalf("the limit is %v: the bug is fixed, so make this the expected result and delete the known issue", limit)
-	}
-	t.Skip("expected failure: a slow call of another group lowered the limit")
+	synctest.Test(t, func(t *testing.T) {
+		controller, led, slow, forwarded := newControllerForCores(2), makeTransactionRequest(0), makeTransactionRequest(1), makeTransactionRequest(2)
+		backlog := Backlog{LedGroups: []sharding.GroupID{led.TransactionGroup}}
+		controller.UpdateLimit(backlog)
+		initialLimit, forwardedLimit := controller.selectPool(led).limit.value, controller.selectPool(forwarded).limit.value
+		for range 40 {
+			finishCall := testutil.Must(controller.AdmitCall(t.Context(), slow))
+			time.Sleep(3 * targetCallDuration)
+			finishCall()
+			controller.UpdateLimit(backlog)
+		}
+		for request, expected := range map[Request]float64{slow: minCostLimit, led: initialLimit, forwarded: forwardedLimit, {}: initialLimit} {
+			if limit := controller.selectPool(request).limit.value; limit != expected {
+				t.Errorf("the limit of %s is %v, expected %v", request.TransactionGroup, limit, expected)
+			}
+		}
+		controller.UpdateLimit(Backlog{LedGroups: []sharding.GroupID{led.TransactionGroup, slow.TransactionGroup, forwarded.TransactionGroup}})
+		if len(controller.groupLanes) > 0 {
+			t.Errorf("%d groups keep their own limits at their prompt leader, expected none", len(controller.groupLanes))
+		}
+	})
 }

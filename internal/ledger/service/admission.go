@@ -161,7 +161,7 @@ func (service *Service) admitBeforeReading(next http.Handler) http.HandlerFunc {
 func (service *Service) admitDecodedCall(ctx context.Context, method string, message any) (cost float64, err error) {
 	state, class := ctx.Value(admissionStateKey{}).(*admissionState), findMethodClass(ctx, method)
 	transactionGroup := service.findTransactionGroup(message)
-	if state.finishCall.Load() != nil && service.admission.IsSlowGroup(transactionGroup) {
+	if state.finishCall.Load() != nil && service.admission.HasOwnLimits(transactionGroup) {
 		// A large body was admitted before its group was known.
 		state.endAdmission()
 	}

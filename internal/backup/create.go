@@ -44,6 +44,8 @@ type Creation struct {
 	UploadedBytes int64
 	// DeletedCount counts the deleted backups and prepared restores.
 	DeletedCount int
+	// HistoryLoss names the sealed objects that the backup lacks, because no location has them. It is usually nil.
+	HistoryLoss error
 }
 
 // Create backs up the cluster of a ledger node's configuration. It uploads only the chunks of which the
@@ -158,6 +160,9 @@ func (creation *Creation) writeBackup(
 			return err
 		}
 		if creation.Index.Archive, err = describeArchive(ctx, Snapshot{target, creation.Index}, settings, copier.logIndexes); err != nil {
+			return err
+		}
+		if creation.HistoryLoss, err = (Snapshot{target, creation.Index}).copyHistory(ctx, configuration); err != nil {
 			return err
 		}
 		// Version 2, or a node with its own copy of the repository, has not recorded its restore here.

@@ -16,6 +16,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/archive/history"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -50,6 +51,8 @@ type Report struct {
 	Locations []string `json:"locations"`
 	// EndTime is when the latest entry was archived.
 	EndTime time.Time `json:"end_time"`
+	// HistoryLoss names the sealed objects that no location has. The budgets do not depend on them.
+	HistoryLoss string `json:"history_loss,omitempty"`
 	replay.Summary
 }
 
@@ -87,7 +90,7 @@ func (origin *Origin) Prepare(ctx context.Context, configuration *config.Config,
 		if missing := append(view.listFailures(), coverage.Missing...); len(missing) > 0 && !options.HasBound {
 			return newMissingBoundError(missing, coverage)
 		}
-		report, err = writeRestore(ctx, view, target, ledger, coverage, configuration, options)
+		report, err = origin.writeRestore(ctx, view, target, ledger, coverage, configuration, options)
 		return err
 	})
 	if err != nil {
@@ -214,7 +217,7 @@ func newMissingBoundError(missing []error, coverage replay.Coverage) error {
 
 // writeRestore applies the restore commands, and stores their result in target. The record is last, so that an interrupted
 // call leaves nothing that a node can apply.
-func writeRestore(
+func (origin *Origin) writeRestore(
 	ctx context.Context, view *epochView, target archive.Archive, ledger *replay.Ledger, coverage replay.Coverage,
 	configuration *config.Config, options Options,
 ) (*Report, error) {
@@ -251,7 +254,17 @@ func writeRestore(
 	if err := writeSnapshots(ctx, target, result.Stores); err != nil {
 		return nil, err
 	}
-	report := &Report{target.Epoch, listLocationNames(target.Locations), getEndTime(coverage), result.Summary}
+	report := &Report{target.Epoch, listLocationNames(target.Locations), getEndTime(coverage), "", result.Summary}
+	// The restored ledger may keep any one of these locations. A rehearsal reads its history from the archive.
+	if options.RehearsalLocation == "" {
+		roots, err := readSealedRoots(result.Stores)
+		loss, copyErr := roots.checkHistory(ctx, target, history.Check{Sources: append(slices.Clone(view.Locations), origin.location), Repairs: true})
+		if err := cmp.Or(err, copyErr); err != nil {
+			return nil, fmt.Errorf("copy the sealed history: %w", err)
+		} else if loss != nil {
+			report.HistoryLoss = loss.Error()
+		}
+	}
 	return report, target.WriteRecord(ctx, record)
 }
 

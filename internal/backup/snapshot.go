@@ -69,6 +69,7 @@ func Verify(ctx context.Context, source repository.Repository, index *statev1.Ba
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(runtime.GOMAXPROCS(0))
 	reads.Go(func() error { return Snapshot{source, index}.CheckLayout(readCtx) })
+	reads.Go(func() error { return Snapshot{source, index}.verifyHistory(readCtx) })
 	for _, chunk := range repository.ListChunks(index) {
 		reads.Go(func() error {
 			_, err := source.ReadChunk(readCtx, chunk)

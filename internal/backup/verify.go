@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/archive/history"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 )
@@ -40,7 +41,9 @@ func (origin *Origin) VerifyArchive(ctx context.Context) (*Verification, error) 
 			return err
 		}
 		verification = &Verification{listLocationNames(view.Locations), getEndTime(coverage), result.PatientCount}
-		return errors.Join(append(view.listFailures(), coverage.Missing...)...)
+		roots, err := readSealedRoots(result.Stores)
+		loss, checkErr := roots.checkHistory(ctx, view.Archive, history.Check{ReadsAll: true, ReportDamage: func(err error) { damage = append(damage, err) }})
+		return errors.Join(append(append(view.listFailures(), coverage.Missing...), err, loss, checkErr)...)
 	})
 	if err != nil {
 		return nil, errors.Join(append(damage, err)...)

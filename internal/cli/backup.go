@@ -139,6 +139,8 @@ environment, and optionally AWS_REGION and AWS_SESSION_TOKEN.`,
 		creation, err := backup.Create(ctx, target, loaded, int(keptCount))
 		if err != nil {
 			return err
+		} else if creation.HistoryLoss != nil {
+			return fmt.Errorf("backup %s can be restored, but lacks sealed history: %w", creation.Index.Id, creation.HistoryLoss)
 		}
 		result := struct {
 			backupResult

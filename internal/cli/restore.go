@@ -114,6 +114,9 @@ func printRestoreReport(writer io.Writer, report *backup.Report) {
 		fmt.Fprintf(writer, "Study %s:\tcontinues from version %d, its newest archived model\n", name, report.RewoundStudies[name])
 	}
 	printUnfinishedMerges(writer, report.UnfinishedMergeCount)
+	if report.HistoryLoss != "" {
+		fmt.Fprintf(writer, "Audit and access records:\t%s\n", report.HistoryLoss)
+	}
 	for _, name := range slices.Sorted(maps.Keys(report.ChargedShares)) {
 		fmt.Fprintf(writer, "Policy %s:\tevery patient is charged %s%% of the allowance\n", name, formatUpperBound(100*report.ChargedShares[name]))
 	}

@@ -152,6 +152,7 @@ func printReport(writer io.Writer, report *health.Report) {
 	printNodes(writer, report.Nodes)
 	printRoundServers(writer, report)
 	printArchive(writer, report.Archive)
+	printHistory(writer, report.History)
 	printVersions(writer, report)
 	fmt.Fprintln(writer, "\nGROUP\tLEADER\tREPLICAS (NODE:LAG)\tRESERVATIONS\tDETAIL")
 	for _, group := range report.Groups {

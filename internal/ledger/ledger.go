@@ -182,7 +182,7 @@ func runNode(
 		Logger:     logger,
 	})
 	policies = policycache.Open(filepath.Join(configuration.Server.DataDirectory, policiesFileName), groups, logger)
-	archives.Catalog, archives.GetPolicies = groups, policies.GetPolicies
+	archives.Catalog, archives.Decisions, archives.GetPolicies = groups, groups, policies.GetPolicies
 	members := &membership.Manager{
 		Archiver:   archives,
 		NodeID:     configuration.Ledger.NodeID,

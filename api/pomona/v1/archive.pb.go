@@ -288,7 +288,8 @@ type NodeArchiveStatus struct {
 	IncompleteGroupCount uint32 `protobuf:"varint,3,opt,name=incomplete_group_count,json=incompleteGroupCount,proto3" json:"incomplete_group_count,omitempty"`
 	// The node's configuration has none of the ledger's locations, so a restore
 	// with it would start from one that the ledger no longer writes.
-	IsConfigurationOutdated bool `protobuf:"varint,4,opt,name=is_configuration_outdated,json=isConfigurationOutdated,proto3" json:"is_configuration_outdated,omitempty"`
+	IsConfigurationOutdated bool               `protobuf:"varint,4,opt,name=is_configuration_outdated,json=isConfigurationOutdated,proto3" json:"is_configuration_outdated,omitempty"`
+	History                 *NodeHistoryStatus `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -349,6 +350,13 @@ func (x *NodeArchiveStatus) GetIsConfigurationOutdated() bool {
 		return x.IsConfigurationOutdated
 	}
 	return false
+}
+
+func (x *NodeArchiveStatus) GetHistory() *NodeHistoryStatus {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 type ArchiveLocationStatus struct {
@@ -426,7 +434,7 @@ var File_pomona_v1_archive_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x17pomona/v1/archive.proto\x12\tpomona.v1\"\xeb\x01\n" +
+	"\x17pomona/v1/archive.proto\x12\tpomona.v1\x1a\x17pomona/v1/history.proto\"\xeb\x01\n" +
 	"\x0fArchiveSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\tlocations\x18\x02 \x03(\v2\x1a.pomona.v1.ArchiveLocationR\tlocations\x12:\n" +
@@ -444,12 +452,14 @@ const file_pomona_v1_archive_proto_rawDesc = "" +
 	"\x14max_unarchived_share\x18\x04 \x01(\x01H\x00R\x12maxUnarchivedShare\x88\x01\x01B\x17\n" +
 	"\x15_max_unarchived_share\"O\n" +
 	"\x15UpdateArchiveResponse\x126\n" +
-	"\bsettings\x18\x01 \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\"\xdb\x01\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\"\x93\x02\n" +
 	"\x11NodeArchiveStatus\x12>\n" +
 	"\tlocations\x18\x01 \x03(\v2 .pomona.v1.ArchiveLocationStatusR\tlocations\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x124\n" +
 	"\x16incomplete_group_count\x18\x03 \x01(\rR\x14incompleteGroupCount\x12:\n" +
-	"\x19is_configuration_outdated\x18\x04 \x01(\bR\x17isConfigurationOutdated\"l\n" +
+	"\x19is_configuration_outdated\x18\x04 \x01(\bR\x17isConfigurationOutdated\x126\n" +
+	"\ahistory\x18\n" +
+	" \x01(\v2\x1c.pomona.v1.NodeHistoryStatusR\ahistory\"l\n" +
 	"\x15ArchiveLocationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x14\n" +
@@ -476,16 +486,18 @@ var file_pomona_v1_archive_proto_goTypes = []any{
 	(*UpdateArchiveResponse)(nil), // 3: pomona.v1.UpdateArchiveResponse
 	(*NodeArchiveStatus)(nil),     // 4: pomona.v1.NodeArchiveStatus
 	(*ArchiveLocationStatus)(nil), // 5: pomona.v1.ArchiveLocationStatus
+	(*NodeHistoryStatus)(nil),     // 6: pomona.v1.NodeHistoryStatus
 }
 var file_pomona_v1_archive_proto_depIdxs = []int32{
 	1, // 0: pomona.v1.ArchiveSettings.locations:type_name -> pomona.v1.ArchiveLocation
 	0, // 1: pomona.v1.UpdateArchiveResponse.settings:type_name -> pomona.v1.ArchiveSettings
 	5, // 2: pomona.v1.NodeArchiveStatus.locations:type_name -> pomona.v1.ArchiveLocationStatus
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: pomona.v1.NodeArchiveStatus.history:type_name -> pomona.v1.NodeHistoryStatus
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_archive_proto_init() }
@@ -493,6 +505,7 @@ func file_pomona_v1_archive_proto_init() {
 	if File_pomona_v1_archive_proto != nil {
 		return
 	}
+	file_pomona_v1_history_proto_init()
 	file_pomona_v1_archive_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

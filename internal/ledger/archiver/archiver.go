@@ -5,6 +5,8 @@
 //	segments.go     one goroutine reads the logs and writes segments
 //	snapshots.go    each group's leader takes its snapshots
 //	models.go       each decision group's leader writes the latest models
+//	history.go      each decision group's leader seals and checks its history; any node reads it
+//	disk.go         the growth of the node's data directory
 //	maintenance.go  backfill, and pruning by the catalog's leader
 //	location.go     one location's checks and failures
 //	settings.go     the list of locations, and its changes
@@ -39,10 +41,17 @@ type Catalog interface {
 	QueryCatalog(ctx context.Context, query *statev1.CatalogQuery) (*statev1.CatalogResult, error)
 }
 
+// Decisions is the part of the router that reaches the decision groups.
+type Decisions interface {
+	ProposeDecision(ctx context.Context, id sharding.GroupID, command *statev1.DecisionCommand) (*statev1.DecisionResult, error)
+	QueryDecisions(ctx context.Context, id sharding.GroupID, query *statev1.DecisionQuery) (*statev1.DecisionResult, error)
+}
+
 // Archiver is safe for concurrent use.
 type Archiver struct {
-	// Catalog and GetPolicies must be set before the node serves. Both are built on the archiver, so New cannot take them.
+	// These must be set before the node serves. They are built on the archiver, so New cannot take them.
 	Catalog     Catalog
+	Decisions   Decisions
 	GetPolicies func() []*pomonav1.Policy
 
 	configuration *config.Config
@@ -67,6 +76,7 @@ type Archiver struct {
 	snapshotSlot chan struct{}
 	// segmentCount and waitCount are metrics.
 	segmentCount, waitCount atomic.Uint64
+	history                 historyState
 
 	mutex sync.Mutex // guards the fields below, and the locations' states
 	// locations[i] has writer.Locations[i].
@@ -103,6 +113,10 @@ func LoadKey(configuration *config.Config) (*repository.Key, error) {
 	if ledgeridentity.IsRehearsal(configuration.Ledger.RestoreID) {
 		return nil, nil
 	}
+	return readKey(configuration)
+}
+
+func readKey(configuration *config.Config) (*repository.Key, error) {
 	settings := configuration.Ledger.Archive
 	if settings == nil || len(settings.Locations) == 0 {
 		return nil, fmt.Errorf("%s has no ledger.archive.locations, and a ledger node requires them. Nothing was changed. Add a table "+
@@ -144,6 +158,7 @@ func New(
 		}
 		archiver.groups[id], archiver.groupIDs = added, append(archiver.groupIDs, uint32(id))
 	}
+	archiver.initializeHistory()
 	return archiver
 }
 
@@ -154,6 +169,8 @@ func (archiver *Archiver) Run(ctx context.Context) {
 	}
 	var running sync.WaitGroup
 	running.Go(func() { archiver.runMaintenance(ctx) })
+	running.Go(func() { archiver.repairReadDamage(ctx) })
+	running.Go(func() { archiver.history.disk.sampleDirectory(ctx, archiver.configuration.Server.DataDirectory) })
 	archiver.writeSegments(ctx)
 	running.Wait()
 }
@@ -189,6 +206,7 @@ func (archiver *Archiver) LeadGroup(ctx context.Context, id sharding.GroupID, _ 
 		running.Go(func() { archiver.addFirstLocations(ctx) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() { archiver.writeModels(ctx, id) })
+		running.Go(func() { archiver.leadHistory(ctx, id) })
 	}
 	archiver.takeSnapshots(ctx, group)
 	running.Wait()
@@ -196,7 +214,7 @@ func (archiver *Archiver) LeadGroup(ctx context.Context, id sharding.GroupID, _ 
 
 // GetStatus describes the archive as this node sees it.
 func (archiver *Archiver) GetStatus() *pomonav1.NodeArchiveStatus {
-	status := &pomonav1.NodeArchiveStatus{}
+	status := &pomonav1.NodeArchiveStatus{History: archiver.getHistoryStatus()}
 	for _, group := range archiver.groups {
 		group.mutex.Lock()
 		if group.isLeading && (group.gate.NeedsSnapshot() || group.snapshotPrecedesWaits || archiver.precedesRemovalLocked(group)) {

@@ -263,7 +263,7 @@ func (archiver *Archiver) retireLocation(ctx context.Context, removed *pomonav1.
 				return err
 			}
 		}
-		return nil
+		return archiver.copyHistory(ctx, source, targets)
 	}
 	// The first pass is the long one, and the location still counts meanwhile.
 	if err := copyObjects(); err != nil {

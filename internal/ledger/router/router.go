@@ -139,6 +139,10 @@ func (router *Router) RunCalls(ctx context.Context, calls []Call) {
 	// A wait ends only with all calls or with its own context, so the earliest deadline comes first.
 	for index := range slices.Backward(calls) {
 		calls[index].Err = decodeAnswer(calls[index].GroupID, pending[index].waitForAnswer(set), calls[index].Result)
+		if result, isDecision := calls[index].Result.(*statev1.DecisionResult); isDecision && result.Sealed != nil {
+			query := calls[index].Request.(*statev1.DecisionQuery)
+			calls[index].Err = router.options.Archiver.CompleteQuery(pending[index].ctx, calls[index].GroupID, query, result)
+		}
 	}
 }
 

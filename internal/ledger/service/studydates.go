@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -12,11 +13,6 @@ import (
 func (service *Service) addStudyDates(ctx context.Context, statement *pomonav1.Statement) {
 	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
 	defer cancel()
-	listAttempts := func(page *pomonav1.ListAttemptsRequest) ([]*pomonav1.Outcome, error) {
-		query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAttempts{ListAttempts: page}}
-		result, err := service.router.QueryDecisions(ctx, service.layout.GetDecisionGroup(page.Study), query)
-		return result.GetAttempts().GetAttempts(), err
-	}
 	var running sync.WaitGroup
 	for _, spend := range statement.Studies {
 		running.Go(func() {
@@ -24,11 +20,20 @@ func (service *Service) addStudyDates(ctx context.Context, statement *pomonav1.S
 			if err != nil {
 				return
 			}
-			first, _ := listAttempts(&pomonav1.ListAttemptsRequest{Study: spend.Study, Limit: 1})
-			for _, attempt := range first {
-				spend.FirstTimeUnixMs = attempt.OpenTimeUnixMs
+			// The group keeps both times of its dropped records, so a statement never waits for the archive.
+			var dropped *statev1.DroppedStudy
+			listAttempts := func(page *pomonav1.ListAttemptsRequest) ([]*pomonav1.Outcome, error) {
+				query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAttempts{ListAttempts: page}, IgnoresSealed: true}
+				result, err := service.router.QueryDecisions(ctx, service.layout.GetDecisionGroup(page.Study), query)
+				dropped = result.GetDroppedStudy()
+				return result.GetAttempts().GetAttempts(), err
 			}
-			spend.LatestTimeUnixMs = findLatestChargeTime(spend.Study, study.CurrentRound, listAttempts)
+			first, _ := listAttempts(&pomonav1.ListAttemptsRequest{Study: spend.Study, Limit: 1})
+			if spend.FirstTimeUnixMs = dropped.GetFirstTimeUnixMs(); dropped == nil && len(first) > 0 {
+				spend.FirstTimeUnixMs = first[0].OpenTimeUnixMs
+			}
+			latestTimeUnixMs := findLatestChargeTime(spend.Study, study.CurrentRound, listAttempts)
+			spend.LatestTimeUnixMs = cmp.Or(latestTimeUnixMs, dropped.GetLatestChargeTimeUnixMs())
 		})
 	}
 	running.Wait()

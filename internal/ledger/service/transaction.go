@@ -198,7 +198,7 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 	commit.Actor, commit.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
 	ctx = router.WithPacing(markSampling(ctx, request.Mechanism))
 	outcome, err := service.proposeCommit(ctx, request.Key, service.newTenantStaging(ctx), commit, request.Mechanism, uncharged)
-	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, err
+	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, service.explainDroppedKey(ctx, group, id, err)
 }
 
 // newTenantStaging returns a staging that uses the caller's share, so that it leaves room for the values of rounds.
@@ -289,7 +289,7 @@ func (service *Service) ReleaseBudget(
 	abort.Actor, abort.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
 	result, err := service.router.ProposeDecision(router.WithPacing(ctx), group,
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}})
-	return &pomonav1.ReleaseBudgetResponse{Transaction: result.Outcome}, err
+	return &pomonav1.ReleaseBudgetResponse{Transaction: result.Outcome}, service.explainDroppedKey(ctx, group, id, err)
 }
 
 // GetTransaction implements LedgerService.
@@ -301,6 +301,7 @@ func (service *Service) GetTransaction(
 		return nil, err
 	}
 	outcome, err := service.coordinator.GetTransaction(router.WithPacing(ctx), group, id)
+	outcome, err = service.findDroppedOutcome(ctx, group, id, outcome, err)
 	return &pomonav1.GetTransactionResponse{Transaction: outcome}, err
 }
 

@@ -16,6 +16,13 @@ const (
 
 	defaultSnapshotIntervalS = 600
 	maxSnapshotIntervalS     = 24 * 3600
+
+	// defaultWindowRecordCount takes about 30 GB.
+	defaultWindowRecordCount = 100_000_000
+	// Only a cluster with test keys may go below these. A smaller count would make the sealed segments tiny.
+	minWindowRecordCount = 1_000_000
+	minWindowAgeS        = 24 * 3600
+	maxWindowAgeS        = 100 * 365 * 24 * 3600
 )
 
 // Archive holds a ledger node's settings for the archive.
@@ -28,6 +35,34 @@ type Archive struct {
 	Zones map[string]string `toml:"zones,omitempty"`
 	// SnapshotIntervalS is optional; use GetSnapshotInterval.
 	SnapshotIntervalS int `toml:"snapshot_interval_s,omitempty"`
+	// WindowRecords and WindowMinAgeS are optional; use GetWindowRecordCount and GetMinWindowAge.
+	WindowRecords int64 `toml:"window_records,omitempty"`
+	WindowMinAgeS int64 `toml:"window_min_age_s,omitempty"`
+}
+
+// GetWindowRecordCount returns how many of the newest audit records the decision groups together keep on the nodes.
+func (archive *Archive) GetWindowRecordCount() uint64 {
+	return uint64(cmp.Or(archive.WindowRecords, defaultWindowRecordCount))
+}
+
+// GetMinWindowAge returns how long the nodes keep a record at least, whatever the count.
+func (archive *Archive) GetMinWindowAge() time.Duration {
+	return time.Duration(cmp.Or(archive.WindowMinAgeS, minWindowAgeS)) * time.Second
+}
+
+// validateWindow takes hasTestKeys to allow any positive values.
+func (archive *Archive) validateWindow(hasTestKeys bool) error {
+	minCount, minAgeS := int64(minWindowRecordCount), int64(minWindowAgeS)
+	if hasTestKeys {
+		minCount, minAgeS = 1, 1
+	}
+	if count := archive.WindowRecords; count != 0 && count < minCount {
+		return fmt.Errorf("ledger.archive.window_records is %d, expected at least %d", count, minCount)
+	}
+	if ageS := archive.WindowMinAgeS; ageS != 0 && (ageS < minAgeS || ageS > maxWindowAgeS) {
+		return fmt.Errorf("ledger.archive.window_min_age_s is %d, expected %d to %d", ageS, minAgeS, maxWindowAgeS)
+	}
+	return nil
 }
 
 // GetSnapshotInterval returns the least time between two periodic snapshots of a group.
@@ -63,6 +98,10 @@ func (config *Config) completeArchive() error {
 		return errors.New("ledger.archive.key_file is missing, expected the file that 'pomona backup keygen' wrote")
 	case archive.SnapshotIntervalS < 0 || archive.SnapshotIntervalS > maxSnapshotIntervalS:
 		return fmt.Errorf("ledger.archive.snapshot_interval_s is %d, expected 1 to %d", archive.SnapshotIntervalS, maxSnapshotIntervalS)
+	}
+	// Only a deployment with test keys names its ledger in its first manifest.
+	if err := archive.validateWindow(config.Identity.GetManifest().GetFirstLedgerID() != 0); err != nil {
+		return err
 	}
 	archive.KeyPath = config.resolvePath(archive.KeyPath)
 	return ValidateArchiveLocations("ledger.archive.locations", archive.Locations)

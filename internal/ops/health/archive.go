@@ -38,6 +38,7 @@ func (report *Report) addArchive(status *pomonav1.GetStatusResponse) {
 	if status.GetClusterVersion() < clusterversion.Fourth || status.GetLedger().GetIsRehearsal() {
 		return
 	}
+	report.addHistory(status)
 	for _, listed := range settings.GetLocations() {
 		report.Archive.Locations = append(report.Archive.Locations, report.describeLocation(listed.Name, status.Nodes))
 	}

@@ -24,6 +24,7 @@ type Report struct {
 	ClusterVersion uint32          `json:"cluster_version"`
 	ServerVersions []ServerVersion `json:"server_versions"`
 	Archive        Archive         `json:"archive"`
+	History        History         `json:"history"`
 	// Aggregators and Trustees are empty unless the status was requested with probe_aggregators.
 	Aggregators []Aggregator     `json:"aggregators"`
 	Trustees    []TrusteeProcess `json:"trustees"`

@@ -26,6 +26,7 @@ func (cluster *Cluster) GetArchiveKeyPath() string {
 func (cluster *Cluster) newArchiveTable() *config.Archive {
 	table := &config.Archive{
 		Locations: cluster.options.ArchiveLocations, KeyPath: provision.ArchiveKeyFileName, SnapshotIntervalS: cluster.options.SnapshotIntervalS,
+		WindowRecords: cluster.options.WindowRecords, WindowMinAgeS: cluster.options.WindowMinAgeS,
 	}
 	if len(table.Locations) == 0 {
 		table.Locations = []string{provision.ArchiveDirectoryName}

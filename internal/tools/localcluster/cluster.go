@@ -48,6 +48,8 @@ type Options struct {
 	ArchiveLocations []string
 	// SnapshotIntervalS is ledger.archive.snapshot_interval_s.
 	SnapshotIntervalS int
+	// WindowRecords and WindowMinAgeS are the keys of ledger.archive that bound the history on the nodes.
+	WindowRecords, WindowMinAgeS int64
 	// ConfigureProcess, if set, is called once for each process, whose exported fields are set.
 	ConfigureProcess func(*Process) ProcessOptions
 }

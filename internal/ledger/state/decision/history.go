@@ -64,13 +64,18 @@ func (group *Group) getOutcome(named *statev1.Subject, findsDroppedKey bool) *st
 	return describeTransaction(transaction)
 }
 
+// DescribeAbsence returns the rejection for a subject without a record.
+func DescribeAbsence(named subject) *pomonav1.Error {
+	return apierror.NewDetail(apierror.NotFound, "%s does not exist", describeSubject(named))
+}
+
 // rejectEnded explains why named is not undecided, and gives its outcome if it has one.
 func (group *Group) rejectEnded(named subject) *statev1.DecisionResult {
 	record := group.findHistory(named)
 	if record == nil && group.mayBeDropped(named.GetAttempt().GetStudy(), named.GetAttempt().GetRound()) {
 		return reject(apierror.Stale, "%s has ended, and only the archive has its outcome", describeSubject(named))
 	} else if record == nil {
-		return reject(apierror.NotFound, "%s does not exist", describeSubject(named))
+		return &statev1.DecisionResult{Error: DescribeAbsence(named)}
 	}
 	result := reject(apierror.Stale, "%s", DescribeEnd(record.Outcome))
 	result.Outcome = record.Outcome

@@ -41,13 +41,19 @@ const (
 	maxPageBytes       = 1 << 20
 )
 
-func (group *Group) loadSealedHistory() error {
-	group.sealed = &statev1.SealedHistory{}
-	encoded, _ := group.store.Get([]byte(sealedHistoryKey))
-	if err := proto.Unmarshal(encoded, group.sealed); err != nil {
-		return fmt.Errorf("decode the sealed history: %w", err)
+// ReadSealedHistory reads a decision group's key space.
+func ReadSealedHistory(store statestore.Reader) (*statev1.SealedHistory, error) {
+	sealed := &statev1.SealedHistory{}
+	encoded, _ := store.Get([]byte(sealedHistoryKey))
+	if err := proto.Unmarshal(encoded, sealed); err != nil {
+		return nil, fmt.Errorf("decode the sealed history: %w", err)
 	}
-	return nil
+	return sealed, nil
+}
+
+func (group *Group) loadSealedHistory() (err error) {
+	group.sealed, err = ReadSealedHistory(group.store)
+	return err
 }
 
 // GetSealedEnd returns an object whose EndPosition and EndSequence are the first that are not sealed.

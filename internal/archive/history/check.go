@@ -1,0 +1,133 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+)
+
+// Check says what [Store.CheckTree] does.
+type Check struct {
+	// Sources are further locations, which are read only for an object that the store's own locations lack.
+	Sources []archive.Location
+	// ReadsAll also reads what is below an index that every location has, and ReadsParts only its parts.
+	ReadsAll, ReadsParts bool
+	// Repairs replaces each missing or damaged copy with an intact one.
+	Repairs bool
+	// ReportDamage receives a [CopyError] for each missing or damaged copy, unless that location lacks its parent too.
+	// It may be nil.
+	ReportDamage func(error)
+	// AfterRead receives the size of each object that needed no repair, and may sleep. It may be nil.
+	AfterRead func(sizeBytes int)
+}
+
+// ErrLost is in the error for an object of which no location has an intact copy.
+var ErrLost = errors.New("a part of the history is lost")
+
+// CheckTree reads each location's copy of the objects and of those below them. It continues after an object that is
+// lost, and then returns an [ErrLost]. Any other error is the failure of a location, which ends the check.
+func (store Store) CheckTree(ctx context.Context, objects []*statev1.HistoryObject, check Check) error {
+	walk := &treeWalk{store: store, Check: check}
+	for _, object := range objects {
+		if err := walk.checkObject(ctx, store.getID(object), object, nil); err != nil {
+			return err
+		}
+	}
+	if len(walk.losses) > 0 {
+		return errors.Join(append([]error{ErrLost}, walk.losses...)...)
+	}
+	return nil
+}
+
+type treeWalk struct {
+	Check
+
+	store  Store
+	losses []error
+}
+
+// maxLossCount bounds the objects that one error names.
+const maxLossCount = 20
+
+// checkObject takes a nil object for a part. incomplete names the locations that lack the object's parent.
+func (walk *treeWalk) checkObject(ctx context.Context, id objectID, object *statev1.HistoryObject, incomplete []string) error {
+	var intact objectCopy
+	var damaged []objectCopy
+	var absences []string
+	for _, read := range walk.store.readCopies(ctx, id) {
+		if read.err == nil {
+			intact = read
+			continue
+		} else if !repository.IsDamage(read.err) {
+			return read.err
+		}
+		if damaged = append(damaged, read); errors.Is(read.err, fs.ErrNotExist) {
+			absences = append(absences, read.location.Name)
+		}
+		if walk.ReportDamage != nil && !slices.Contains(incomplete, read.location.Name) {
+			walk.ReportDamage(read.err)
+		}
+	}
+	if intact.stored == nil {
+		var failures []error
+		if intact, failures = (Store{Key: walk.store.Key, Locations: walk.Sources}).readAnyCopy(ctx, id); intact.err != nil {
+			return walk.recordLoss(intact.err, damaged, failures)
+		}
+	}
+	if len(damaged) == 0 && walk.AfterRead != nil {
+		walk.AfterRead(len(intact.stored))
+	}
+	if readsChildren := walk.ReadsAll || len(damaged) > 0; object.GetLevel() > 0 && (readsChildren || walk.ReadsParts) {
+		if err := walk.checkIndex(ctx, object, intact, absences, readsChildren); err != nil {
+			return err
+		}
+	}
+	for _, read := range damaged {
+		if !walk.Repairs {
+			break
+		} else if err := walk.store.writeCopy(ctx, read.location, id, intact.stored).err; err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// recordLoss returns the failure of a source that may have the object, if there is one.
+func (walk *treeWalk) recordLoss(loss error, damaged []objectCopy, sourceFailures []error) error {
+	if index := slices.IndexFunc(sourceFailures, func(err error) bool { return !repository.IsDamage(err) }); index >= 0 {
+		return sourceFailures[index]
+	}
+	for _, read := range damaged {
+		loss = errors.Join(read.err, loss)
+	}
+	if len(walk.losses) < maxLossCount {
+		walk.losses = append(walk.losses, loss)
+	}
+	return nil
+}
+
+func (walk *treeWalk) checkIndex(ctx context.Context, object *statev1.HistoryObject, intact objectCopy, incomplete []string, readsChildren bool) error {
+	index, err := decodeCopy(walk.store.getID(object), intact, decodeIndex)
+	if err != nil {
+		return err
+	}
+	if !readsChildren {
+		index.Children = nil
+	}
+	for _, child := range index.Children {
+		if err := walk.checkObject(ctx, walk.store.getID(child), child, incomplete); err != nil {
+			return err
+		}
+	}
+	for _, part := range index.Parts {
+		if err := walk.checkObject(ctx, walk.store.getPartID(object, part), nil, incomplete); err != nil {
+			return err
+		}
+	}
+	return nil
+}

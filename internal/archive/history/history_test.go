@@ -1,0 +1,317 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+var seedCount = flag.Uint64("seeds", 1, "the number of random histories to compare")
+
+// smallWindow has segments of 2 records, and so indexes of 32 and 512.
+var smallWindow = Window{RecordCount: 64}
+
+// The group starts with the records of earlier versions, which are unsalted and restricted. The sealer crashes at random
+// calls, locations fail and lose writes, and a restore moves the sequence numbers.
+func TestSealedGroupAnswersLikeOneThatSealedNothing(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f := newTwins(t, seed, 2, Window{RecordCount: 32 << (seed % 3)})
+			f.createStudies()
+			f.runRandomCommands(100)
+			f.setSaltKey()
+			f.enterVersion(clusterversion.Third)
+			f.runRandomCommands(200)
+			f.enterVersion(clusterversion.Current)
+			for step := range 10 {
+				f.runRandomCommands(60)
+				if step == 4 {
+					f.apply(&statev1.RestoreGroup{RestoreId: "restore", FirstSequence: 1 << 40})
+					f.undecided, f.pendingRounds = nil, map[string]*pomonav1.AttemptID{}
+					f.advanceClock(0)
+					for _, study := range studies {
+						f.apply(&statev1.SetStudyState{Study: study, State: pomonav1.StudyState_STUDY_STATE_RUNNING})
+					}
+				}
+				faulty := f.locations[f.random.IntN(2)]
+				faulty.isDown, faulty.losesWrites, f.remainingCallCount = f.random.IntN(8) == 0, f.random.IntN(8) == 0, 1+f.random.IntN(150)
+				_ = f.runSealer()
+				faulty.isDown, faulty.losesWrites, f.remainingCallCount = false, false, -1
+				if f.restart(); step == 2 {
+					f.compareAnswers()
+				}
+			}
+			testutil.RequireNoError(t, f.runSealer())
+			state := f.getState()
+			if storedCount := state.RecordCount - state.Sealed.DroppedPosition; storedCount < f.sealer.Window.RecordCount ||
+				storedCount > f.sealer.Window.RecordCount*9/8 || seed == 0 && state.Sealed.Roots[0].Level < 2 {
+				t.Errorf("the group stores %d records under the roots %v, expected the window of %d", storedCount, state.Sealed.Roots, f.sealer.Window.RecordCount)
+			}
+			// Either location alone has everything that was dropped.
+			f.locations = f.locations[seed%2:][:1]
+			f.restart()
+			f.compareAnswers()
+		})
+	}
+}
+
+func TestStoredStateIsBoundedByTheWindow(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, Window{RecordCount: 128}).start()
+	var keyCounts []int
+	for range 2 {
+		for range 6 {
+			f.runRandomCommands(150)
+			f.apply(&statev1.ConfirmSettlement{Cursors: []*statev1.ShardCursor{{Cursor: f.getState().FloorSequence}}})
+		}
+		testutil.RequireNoError(t, f.runSealer())
+		f.restart()
+		keyCounts = append(keyCounts, len(slices.DeleteFunc(slices.Collect(maps.Keys(f.sealing.store)), func(key string) bool { return key[0] == 'q' })))
+	}
+	if keyCounts[1] > keyCounts[0]*5/4 || keyCounts[1] > len(f.plain.store)/3 {
+		t.Errorf("the group has %v keys, and one that seals nothing has %d", keyCounts, len(f.plain.store))
+	}
+}
+
+func TestNothingIsDroppedWithoutTwoCopiesOrWithinTheWindow(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		locationCount int
+		change        func(*twins)
+	}{
+		"one location":        {1, func(*twins) {}},
+		"a failed location":   {2, func(f *twins) { f.locations[1].isDown = true }},
+		"an emptied one":      {2, func(f *twins) { clear(f.locations[0].objects) }},
+		"a recent record":     {2, func(f *twins) { f.sealer.Window.MinAge = time.Hour }},
+		"no intact segment":   {2, func(f *twins) { f.damageObject("segment", 0, 1) }},
+		"one damaged index":   {2, func(f *twins) { f.damageObject("index", 1) }},
+		"a repair that fails": {2, func(f *twins) { f.damageObject("segment", 1); f.locations[1].losesWrites = true }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newTwins(t, 1, testCase.locationCount, Window{RecordCount: 64, MinAge: time.Hour}).start()
+			f.runRandomCommands(300)
+			testutil.RequireNoError(t, f.runSealer())
+			f.sealer.Window.MinAge = 0
+			testCase.change(f)
+			_ = f.runSealer()
+			if sealed := f.getState().Sealed; len(sealed.Roots) < 2 || sealed.DroppedPosition > 0 || sealed.DroppedSequence > 0 {
+				t.Errorf("the sealed history is %v, expected roots and nothing dropped", sealed)
+			}
+			// A search falls back to the group's own records.
+			f.compareAnswers()
+		})
+	}
+}
+
+// damageObject alters the oldest object of a kind in some locations, and returns its name.
+func (f *twins) damageObject(kind string, locationNumbers ...int) (name string) {
+	name = f.locations[0].findName(kind)
+	for _, number := range locationNumbers {
+		object := slices.Clone(f.locations[number].objects[name])
+		object[len(object)-1] ^= 1
+		f.locations[number].objects[name] = object
+	}
+	return name
+}
+
+func TestGroupRefusesToDropRecordsThatDifferFromTheCopy(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	f.runRandomCommands(400)
+	var commands []*statev1.DropHistory
+	propose := f.sealer.Propose
+	f.sealer.Propose = func(ctx context.Context, command *statev1.DecisionCommand) error {
+		drop := command.GetDropHistory()
+		if drop == nil {
+			return propose(ctx, command)
+		}
+		before := f.sealing.store.Clone()
+		for _, change := range []func(*statev1.DropHistory){
+			func(wrong *statev1.DropHistory) { wrong.LastSha256[0]++ }, func(wrong *statev1.DropHistory) { wrong.AccessSha256[0]++ },
+			func(wrong *statev1.DropHistory) { wrong.EndPosition++ }, func(wrong *statev1.DropHistory) { wrong.EndSequence += 1000 },
+		} {
+			wrong := proto.CloneOf(drop)
+			change(wrong)
+			if _, err := f.applyToSealing(wrong); err == nil || !reflect.DeepEqual(f.sealing.store, before) {
+				t.Fatalf("%v has the error %v or an effect, expected only %v to succeed", wrong, err, drop)
+			}
+		}
+		commands = append(commands, drop)
+		return propose(ctx, command)
+	}
+	testutil.RequireNoError(t, f.runSealer())
+	// Delayed commands change nothing.
+	before := f.sealing.store.Clone()
+	for _, command := range commands {
+		_, _ = f.applyToSealing(command)
+	}
+	for _, root := range f.getState().Sealed.Roots {
+		_, _ = f.applyToSealing(&statev1.SealHistory{Root: root})
+	}
+	if len(commands) == 0 || !reflect.DeepEqual(f.sealing.store, before) {
+		t.Errorf("repeating %d commands has changed the group", len(commands))
+	}
+}
+
+func TestDamageIsNamedAndRepaired(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	f.runRandomCommands(400)
+	testutil.RequireNoError(t, f.runSealer())
+	intact, roots := maps.Clone(f.locations[0].objects), f.getState().Sealed.Roots
+	altered, missing, replaced := f.damageObject("segment", 0), f.locations[1].findName("part"), f.locations[0].findName("index")
+	delete(f.locations[1].objects, missing)
+	f.locations[0].objects[replaced] = intact[missing]
+	if f.compareAnswers(); f.damagedCount == 0 {
+		t.Error("the reader has reported no damage")
+	}
+
+	var reports []string
+	check := Check{ReadsAll: true, Repairs: true, ReportDamage: func(err error) { reports = append(reports, err.Error()) }}
+	testutil.RequireNoError(t, f.openStore(0).CheckTree(t.Context(), roots, check))
+	expected := []string{
+		"archive location location-0: the history object " + replaced + " is altered or damaged",
+		"archive location location-0: the history object " + altered + " is altered or damaged",
+		"archive location location-1: the history object " + missing + " is missing",
+	}
+	if !slices.Equal(reports, expected) {
+		t.Errorf("the reports are %q, expected %q", reports, expected)
+	}
+	f.locations = append(f.locations, &memoryLocation{objects: map[string][]byte{}})
+	testutil.RequireNoError(t, f.openStore(0).CheckTree(t.Context(), roots, Check{Repairs: true}))
+	for number, location := range f.locations {
+		if !reflect.DeepEqual(location.objects, intact) {
+			t.Errorf("location %d differs from the intact one", number)
+		}
+	}
+
+	f.damageObject("segment", 0, 1, 2)
+	if err := f.openStore(0).CheckTree(t.Context(), roots, check); !errors.Is(err, ErrLost) || !strings.Contains(err.Error(), altered) {
+		t.Errorf("the error is %v, expected the loss of %s", err, altered)
+	}
+	f.restart()
+	_, err := f.querySealing(t.Context(), makeQuery(&pomonav1.ListAuditRecordsRequest{}))
+	testutil.RequireErrorText(t, err, altered)
+}
+
+func TestRarePatientReadsFewObjects(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	for number := range patient.Index(1100) {
+		f.apply(&statev1.Commit{Subject: f.reserveTransaction(f.makeOpening(fmt.Sprint(number)), patient.NewSet(number))})
+	}
+	testutil.RequireNoError(t, f.runSealer())
+	f.locations[0].readCount = 0
+	f.compareAccessLog(&statev1.ListAccessRecords{PatientIndex: new(uint32(700))})
+	// Each of 4 roots and one index below has a descriptor and a part, and one segment has the patient.
+	if readCount := f.locations[0].readCount; readCount != 11 {
+		t.Errorf("the search has read %d of %d objects, expected 11", readCount, len(f.locations[0].objects))
+	}
+}
+
+func TestLargePatientSetsEndASegment(t *testing.T) {
+	t.Parallel()
+	f, large := newTwins(t, 1, 2, Window{RecordCount: 128}).start(), patient.NewSet()
+	for index := patient.Index(0); index < 1<<23; index += 15 {
+		large.Add(index)
+	}
+	for number := range 200 {
+		patients := patient.NewSet(hotPatient)
+		if number < 8 {
+			patients = large
+		}
+		f.apply(&statev1.Commit{Subject: f.reserveTransaction(f.makeOpening(fmt.Sprint(number)), patients)})
+	}
+	testutil.RequireNoError(t, f.runSealer())
+	if sealed := f.getState().Sealed; sealed.Roots[0].EndPosition != 56 || sealed.DroppedPosition == 0 {
+		t.Errorf("the sealed history is %v, expected 4 segments of 2 records and 12 of 4", sealed)
+	}
+	f.compareAnswers()
+}
+
+func TestOldRoundIsNeverChargedAgain(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	var commits []*statev1.Commit
+	for len(commits) < 3 {
+		if commit := f.advanceStudy(studies[0]); commit != nil {
+			commits = append(commits, commit)
+		}
+	}
+	for range 200 {
+		f.reserveRandomTransaction()
+		f.endRandomTransaction()
+	}
+	f.advanceClock(1000)
+	f.advanceClock(1000)
+	testutil.RequireNoError(t, f.runSealer())
+	f.restart()
+	before := f.sealing.store.Clone()
+	for _, commit := range commits[:2] {
+		for _, retry := range []proto.Message{commit, &statev1.Admit{Subject: commit.Subject, Final: true}, &statev1.ReleaseModel{Attempt: commit.Subject.GetAttempt()}} {
+			if _, err := f.applyToSealing(retry); apierror.GetReason(err) != apierror.Stale || !strings.Contains(err.Error(), "only the archive") {
+				t.Errorf("the error of %v is %v, expected a stale attempt", retry, err)
+			}
+		}
+	}
+	if f.restart(); !reflect.DeepEqual(f.sealing.store, before) {
+		t.Error("a retry has changed the group")
+	}
+	// The last round is charged and not released, and its commit is dropped.
+	f.apply(commits[2])
+	f.advanceStudy(studies[0])
+	f.compareAnswers()
+}
+
+func makeUUIDv7(keyTime time.Time, number int) string {
+	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", keyTime.UnixMilli()>>16, keyTime.UnixMilli()&0xffff, number)
+}
+
+func TestKeysOutsideTheWindow(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, Window{RecordCount: 64, MinAge: 24 * time.Hour}).start()
+	startTime := f.now
+	timed, ahead, farAhead := makeUUIDv7(f.now, 1), makeUUIDv7(f.now.Add(11*time.Hour), 2), makeUUIDv7(f.now.Add(1000*time.Hour), 3)
+	openings := map[string]*statev1.OpenTransaction{}
+	for number, key := range append([]string{timed, ahead, farAhead, "plain"}, make([]string, 200)...) {
+		if key == "" {
+			key = fmt.Sprint(number)
+		}
+		openings[key] = f.makeOpening(key)
+		f.apply(&statev1.Commit{Subject: f.reserveTransaction(openings[key], patient.NewSet(1))})
+	}
+	f.now = f.now.Add(24 * time.Hour)
+	testutil.RequireNoError(t, f.runSealer())
+	f.restart()
+
+	f.apply(openings["203"])
+	for _, open := range []*statev1.OpenTransaction{openings[timed], openings[ahead], f.makeOpening(strings.ToUpper(makeUUIDv7(startTime, 10)))} {
+		if _, err := f.applyToSealing(open); apierror.GetReason(err) != apierror.Stale || !strings.Contains(err.Error(), "window of keys") {
+			t.Errorf("the error for key %s is %v, expected a refusal", open.Id.Key, err)
+		}
+	}
+	// A key of a wrong clock does not make the group refuse recent keys.
+	f.apply(f.makeOpening(makeUUIDv7(f.now.Add(-11*time.Hour), 11)))
+	f.compareQuery(decision.MakeTransactionSubject(openings["plain"].Id))
+	if result, err := f.applyToSealing(openings["plain"]); err != nil || result.Outcome.State != pomonav1.OutcomeState_OUTCOME_STATE_OPEN {
+		t.Errorf("a forgotten key without a time has the result %v, expected a new transaction", result)
+	}
+}

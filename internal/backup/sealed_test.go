@@ -1,0 +1,155 @@
+package backup_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+const sealedWindowCount = 64
+
+func (cluster *fixture) getReport() *health.Report {
+	return health.NewReportWithoutTrustees(cluster.waitForRecovery())
+}
+
+// chargeTransactions commits one small transaction for each number, on a hot patient and two others.
+func (cluster *fixture) chargeTransactions(tokens []client.Token, first, end int) {
+	var running errgroup.Group
+	running.SetLimit(16)
+	for number := first; number < end; number++ {
+		running.Go(func() error {
+			key, patients := fmt.Sprint("key-", number), []client.Token{tokens[0], tokens[1+number%10], tokens[11+number%(len(tokens)-11)]}
+			_, err := cluster.hospital.ReserveBudget(cluster.t.Context(), &pomonav1.ReserveBudgetRequest{
+				Key: key, Patients: client.SelectTokens(patients), Mechanism: &pomonav1.Mechanism{NoiseMultiplier: 10},
+			})
+			if err == nil {
+				_, err = cluster.hospital.CommitBudget(cluster.t.Context(), &pomonav1.CommitBudgetRequest{Key: key})
+			}
+			return err
+		})
+	}
+	testutil.RequireNoError(cluster.t, running.Wait())
+}
+
+func (cluster *fixture) waitUntilDropped() {
+	testutil.WaitUntil(cluster.t, "the nodes have only the window", func() bool {
+		history := cluster.getReport().History
+		return history.DroppedCount > 0 && history.RecordCount-history.DroppedCount < sealedWindowCount*9/8
+	})
+}
+
+// historyCopy is what callers have read of a ledger's history.
+type historyCopy struct {
+	token              client.Token
+	access, rareAccess []byte
+	firstTransaction   *pomonav1.GetTransactionResponse
+}
+
+func (cluster *fixture) readHistory(token client.Token) historyCopy {
+	return historyCopy{
+		token, testutil.Must(cluster.runCommand("auditor", "audit", "access")),
+		testutil.Must(cluster.runCommand("auditor", "audit", "access", fmt.Sprintf("%x", token[:]))),
+		testutil.Must(cluster.hospital.GetTransaction(cluster.t.Context(), &pomonav1.GetTransactionRequest{Key: "key-0"})),
+	}
+}
+
+// checkHistory also compares the audit log with the file audit.jsonl.
+func (cluster *fixture) checkHistory(expected historyCopy) {
+	cluster.t.Helper()
+	actual := cluster.readHistory(expected.token)
+	if !bytes.Equal(actual.access, expected.access) || !bytes.Equal(actual.rareAccess, expected.rareAccess) ||
+		!proto.Equal(actual.firstTransaction, expected.firstTransaction) {
+		cluster.t.Errorf("the access logs have %d and %d bytes and the first transaction is %v, expected %d, %d and %v", len(actual.access),
+			len(actual.rareAccess), actual.firstTransaction, len(expected.access), len(expected.rareAccess), expected.firstTransaction)
+	}
+	testutil.Must(cluster.runCommand("hospital-1", "audit", "verify", "audit.jsonl", "--live"))
+}
+
+func listHistoryObjects(location, kind string) []string {
+	return testutil.Must(filepath.Glob(filepath.Join(location, "history-*", "*."+kind+".*")))
+}
+
+// The ledger starts with one location, and so drops nothing. What it answers then must hold through the migration, kills,
+// damage, the loss of a location, and restores.
+func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
+	t.Parallel()
+	const transactionCount = 300
+	first, second, third := t.TempDir(), t.TempDir(), t.TempDir()
+	topology := singleNodeTopology
+	topology.LedgerNodeCount = 3
+	cluster := startFixtureWith(t, localcluster.Options{
+		Topology: topology, ArchiveLocations: []string{first}, SnapshotIntervalS: 2, WindowRecords: sealedWindowCount, WindowMinAgeS: 1,
+	})
+	tokens := makeTokens("patient", 200)
+	cluster.enrollTokens("standard", tokens)
+	cluster.chargeTransactions(tokens, 0, transactionCount)
+	cluster.saveOutput("audit.jsonl", "hospital-1", "audit", "export")
+	expected := cluster.readHistory(tokens[11])
+	if history := cluster.getReport().History; history.DroppedCount > 0 || bytes.Count(expected.rareAccess, []byte("\n")) != 1+2 {
+		t.Fatalf("the history is %+v and the patient's records are\n%s\nexpected nothing dropped, an enrollment and 2 transactions", history, expected.rareAccess)
+	}
+
+	testutil.Must(cluster.runCommand("admin", "archive", "add", second))
+	for killCount := 0; killCount < 2; killCount++ {
+		droppedCount := cluster.getReport().History.DroppedCount
+		testutil.WaitUntil(t, "more records are dropped, or all that can be", func() bool {
+			current := cluster.getReport().History.DroppedCount
+			return current > droppedCount || current > transactionCount-2*sealedWindowCount
+		})
+		cluster.killProcesses(cluster.LedgerNodes...)
+		cluster.startProcesses(cluster.LedgerNodes...)
+	}
+	cluster.waitUntilDropped()
+	cluster.checkHistory(expected)
+	_, err := cluster.hospital.CommitBudget(t.Context(), &pomonav1.CommitBudgetRequest{Key: "key-0"})
+	testutil.RequireErrorText(t, err, "has ended: committed, before the ledger's window of keys")
+
+	segments := listHistoryObjects(second, "segment")
+	intact := testutil.Must(os.ReadFile(segments[0]))
+	testutil.RequireNoError(t, os.WriteFile(segments[0], intact[1:], 0o600))
+	testutil.RequireNoError(t, os.Remove(segments[1]))
+	testutil.WaitUntil(t, "both copies are repaired, and status names one", func() bool {
+		repaired, _ := os.ReadFile(segments[0])
+		_, err := os.Stat(segments[1])
+		return err == nil && len(repaired) == len(intact) && slices.ContainsFunc(cluster.getReport().Warnings, func(warning string) bool {
+			return strings.Contains(warning, filepath.Base(segments[0])) || strings.Contains(warning, filepath.Base(segments[1]))
+		})
+	})
+
+	testutil.Must(cluster.runCommand("admin", "archive", "add", third))
+	testutil.Must(cluster.runCommand("admin", "archive", "remove", second))
+	testutil.RequireNoError(t, os.RemoveAll(second))
+	cluster.createBackup()
+	cluster.destroyLedger()
+	// Only the location that was added last has this segment.
+	lost := listHistoryObjects(third, "segment")[0]
+	testutil.RequireNoError(t, os.Remove(strings.Replace(lost, third, first, 1)))
+	_, err = cluster.runCommand("ledger-1", "backup", "verify")
+	testutil.RequireErrorText(t, err, filepath.Base(lost)+" is missing")
+	// The restored ledger has only the first location, and the segment must be back in it.
+	cluster.restoreLedger()
+	cluster.checkHistory(expected)
+
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(first))
+	testutil.RequireNoError(t, os.RemoveAll(third))
+	testutil.Must(cluster.runOnRepository("ledger-1", "backup", "verify"))
+	report := testutil.Must(cluster.prepareRestore(slices.Concat([]string{"--repository=repository", "--key=key", "--lost-location", first, "--lost-location", third}, zeroBound)...))
+	restored := cluster.openOtherSite(report.Locations...)
+	restored.workDirectory = cluster.workDirectory
+	restored.restoreNodes(restored.LedgerNodes)
+	restored.checkHistory(expected)
+}

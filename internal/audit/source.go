@@ -9,6 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -16,8 +19,13 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
 
-// maxLineBytes is above the largest record that the ledger accepts.
-const maxLineBytes = 1 << 20
+const (
+	// maxLineBytes is above the largest record that the ledger accepts.
+	maxLineBytes = 1 << 20
+	// pageRecordCount is the ledger's limit. parallelPageCount pages of a group are in progress at a time.
+	pageRecordCount   = 2000
+	parallelPageCount = 8
+)
 
 // Ledger is the part of the LedgerService client that this package calls.
 type Ledger interface {
@@ -39,41 +47,95 @@ func FetchLog(ctx context.Context, ledger Ledger, visit VisitFunc) error {
 	return nil
 }
 
-func fetchGroup(ctx context.Context, ledger Ledger, group uint32, visit VisitFunc) (head *pomonav1.AuditHead, err error) {
-	for position := uint64(0); head == nil || position < head.RecordCount; {
-		request := &pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: position, SkipRestricted: true}
-		page, err := ledger.ListAuditRecords(ctx, request)
-		if err != nil {
-			return nil, err
+func fetchGroup(ctx context.Context, ledger Ledger, group uint32, visit VisitFunc) (*pomonav1.AuditHead, error) {
+	head, err := fetchHead(ctx, ledger, group)
+	if err == nil {
+		err = visit(&pomonav1.AuditLine{FormatVersion: getFormatVersion(head), Content: &pomonav1.AuditLine_Head{Head: head}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return head, fetchRecords(ctx, ledger, head, head.RestrictedCount, func(fetched hashedRecord) error {
+		return visit(&pomonav1.AuditLine{Content: &pomonav1.AuditLine_Record{Record: fetched.record}, Sha256: fetched.sha256})
+	})
+}
+
+// fetchHead asks for a position after the log's end, so that it needs no sealed record.
+func fetchHead(ctx context.Context, ledger Ledger, group uint32) (*pomonav1.AuditHead, error) {
+	page, err := ledger.ListAuditRecords(ctx, &pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: math.MaxInt64, SkipRestricted: true})
+	if err == nil && page.Head == nil {
+		err = errors.New("the ledger returned no head")
+	}
+	return page.GetHead(), err
+}
+
+// hashedRecord is a record with the hash that its source states.
+type hashedRecord struct {
+	record *pomonav1.AuditRecord
+	sha256 []byte
+	// matchesHash says that the record's own serialization has that hash.
+	matchesHash bool
+}
+
+// fetchRecords visits the records from first to the head, in order. It fetches, decodes and hashes the next pages meanwhile.
+func fetchRecords(ctx context.Context, ledger Ledger, head *pomonav1.AuditHead, first uint64, visit func(hashedRecord) error) error {
+	type fetchedPage struct {
+		records []hashedRecord
+		err     error
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []chan fetchedPage
+	for next := first; next < head.RecordCount || len(pending) > 0; pending = pending[1:] {
+		for ; next < head.RecordCount && len(pending) < parallelPageCount; next += pageRecordCount {
+			start, page := next, make(chan fetchedPage, 1)
+			pending = append(pending, page)
+			running.Go(func() {
+				records, err := fetchRange(ctx, ledger, head.DecisionGroup, start, min(start+pageRecordCount, head.RecordCount))
+				page <- fetchedPage{records, err}
+			})
 		}
-		if page.Head == nil {
-			return nil, fmt.Errorf("the ledger returned no head at position %d", position)
-		}
-		if head == nil {
-			head, position = page.Head, min(page.Head.RestrictedCount, page.Head.RecordCount)
-			line := &pomonav1.AuditLine{FormatVersion: getFormatVersion(head), Content: &pomonav1.AuditLine_Head{Head: head}}
-			if err := visit(line); err != nil {
-				return nil, err
+		page := <-pending[0]
+		for _, record := range page.records {
+			if err := visit(record); err != nil {
+				return err
 			}
 		}
-		if count := page.Head.RestrictedCount; count > position {
-			return nil, fmt.Errorf("restricted_count rose to %d at position %d: repeat the command", count, position)
-		}
-		if len(page.Records) == 0 && position < head.RecordCount {
-			return nil, fmt.Errorf("the ledger returned no record at position %d", position)
-		}
-		for _, encoded := range page.Records[:min(uint64(len(page.Records)), head.RecordCount-position)] {
-			record, hash := new(pomonav1.AuditRecord), sha256.Sum256(encoded)
-			if err := proto.Unmarshal(encoded, record); err != nil {
-				return nil, fmt.Errorf("record %d: %w", position, err)
-			}
-			if err := visit(&pomonav1.AuditLine{Content: &pomonav1.AuditLine_Record{Record: record}, Sha256: hash[:]}); err != nil {
-				return nil, err
-			}
-			position++
+		if page.err != nil {
+			return page.err
 		}
 	}
-	return head, nil
+	return nil
+}
+
+// fetchRange returns the records in [first, end), or those before an error.
+func fetchRange(ctx context.Context, ledger Ledger, group uint32, first, end uint64) (records []hashedRecord, err error) {
+	var canonical []byte
+	for position := first; position < end; {
+		page, err := ledger.ListAuditRecords(ctx,
+			&pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: position, Limit: uint32(end - position), SkipRestricted: true})
+		if err != nil {
+			return records, err
+		} else if count := page.GetHead().GetRestrictedCount(); count > position {
+			return records, fmt.Errorf("restricted_count rose to %d at position %d: repeat the command", count, position)
+		} else if len(page.Records) == 0 {
+			return records, fmt.Errorf("the ledger returned no record at position %d", position)
+		}
+		records = slices.Grow(records, len(page.Records))
+		for _, encoded := range page.Records[:min(uint64(len(page.Records)), end-position)] {
+			record, hash := new(pomonav1.AuditRecord), sha256.Sum256(encoded)
+			if err = proto.Unmarshal(encoded, record); err == nil {
+				canonical, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(canonical[:0], record)
+			}
+			if err != nil {
+				return records, fmt.Errorf("record %d: %w", position, err)
+			}
+			records, position = append(records, hashedRecord{record, hash[:], bytes.Equal(canonical, encoded)}), position+1
+		}
+	}
+	return records, nil
 }
 
 // ReadLog visits an exported log. Its errors give the line number.

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -30,6 +29,8 @@ type Summary struct {
 	RestrictedCount uint64 `json:"restricted_count"`
 	// RestoreCount counts the restores. Each may have lost the records of the time before it.
 	RestoreCount uint64 `json:"restore_count,omitempty"`
+	// ResumedCount counts the records that an earlier run has verified. The other counts include them.
+	ResumedCount uint64 `json:"resumed_count,omitempty"`
 }
 
 // CheckAccess fails if the cluster withheld records from a caller with role who may read them all.
@@ -54,20 +55,16 @@ type Verifier struct {
 	// unsaltedCharges are the outcomes of latestByStudy at the latest separator. The end of such a round may repeat its
 	// charges_sha256 with a salt, which the verifier lacks.
 	unsaltedCharges []*pomonav1.Outcome
+	// firstGroup is the group that the first head must have. markerCount counts the markers of restores.
+	firstGroup  uint32
+	markerCount uint64
+	// deferCheck, unless it is nil, runs a check in the background, and its owner collects the error.
+	deferCheck func(check func() error)
 }
 
 // NewVerifier returns a verifier for the log of manifest's deployment.
 func NewVerifier(manifest *identity.Manifest) *Verifier {
 	return &Verifier{manifest: manifest, latestByStudy: map[string]*pomonav1.Outcome{}}
-}
-
-// VerifyCluster verifies the cluster's whole log.
-func VerifyCluster(ctx context.Context, ledger Ledger, manifest *identity.Manifest) (Summary, error) {
-	verifier := NewVerifier(manifest)
-	if err := FetchLog(ctx, ledger, verifier.VerifyLine); err != nil {
-		return Summary{}, err
-	}
-	return verifier.Finish()
 }
 
 // VerifyLine is a [VisitFunc].
@@ -81,15 +78,19 @@ func (verifier *Verifier) VerifyLine(line *pomonav1.AuditLine) error {
 	case len(verifier.heads) == 0:
 		return errors.New("a record precedes the first head")
 	}
-	record, head := line.GetRecord(), verifier.heads[len(verifier.heads)-1]
-	hash := sha256.Sum256(statestore.Marshal(record))
+	hash := sha256.Sum256(statestore.Marshal(line.GetRecord()))
+	return verifier.verifyRecord(hashedRecord{line.GetRecord(), line.Sha256, bytes.Equal(hash[:], line.Sha256)})
+}
+
+func (verifier *Verifier) verifyRecord(hashed hashedRecord) error {
+	record, head := hashed.record, verifier.heads[len(verifier.heads)-1]
 	switch {
 	case record.Position != verifier.position:
 		return fmt.Errorf("a record is missing, repeated or out of order: found position %d, expected %d",
 			record.Position, verifier.position)
 	case record.Position >= head.RecordCount:
 		return fmt.Errorf("record %d was added: the signed head has record_count %d", record.Position, head.RecordCount)
-	case !bytes.Equal(hash[:], line.Sha256):
+	case !hashed.matchesHash:
 		return fmt.Errorf("record %d was changed: its contents do not match its sha256", record.Position)
 	case !bytes.Equal(record.PreviousSha256, verifier.previousSHA256):
 		return fmt.Errorf("record %d or the one before it was changed: previous_sha256 does not match", record.Position)
@@ -98,7 +99,7 @@ func (verifier *Verifier) VerifyLine(line *pomonav1.AuditLine) error {
 		return fmt.Errorf("record %d: %w", record.Position, err)
 	}
 	verifier.position++
-	verifier.previousSHA256 = hash[:]
+	verifier.previousSHA256 = hashed.sha256
 	verifier.summary.RecordCount++
 	return nil
 }
@@ -110,9 +111,9 @@ func (verifier *Verifier) startGroup(head *pomonav1.AuditHead) error {
 	if err := verifyAttestation(head, verifier.manifest); err != nil {
 		return fmt.Errorf("head of decision group %d: %w", head.DecisionGroup, err)
 	}
-	if int(head.DecisionGroup) != len(verifier.heads) {
+	if expected := verifier.firstGroup + uint32(len(verifier.heads)); head.DecisionGroup != expected {
 		return fmt.Errorf("a decision group is missing, repeated or out of order: found %d, expected %d",
-			head.DecisionGroup, len(verifier.heads))
+			head.DecisionGroup, expected)
 	}
 	verifier.heads = append(verifier.heads, head)
 	verifier.position, verifier.previousSHA256 = head.RestrictedCount, head.LastRestrictedSha256
@@ -148,8 +149,10 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 		if outcome.GetSubject() == nil && outcome.GetReason() == restorerecord.SeparatorReason {
 			verifier.unsaltedCharges = slices.Collect(maps.Values(verifier.latestByStudy))
 		}
-		if restorerecord.IsMarker(outcome) && len(verifier.heads) == 1 {
-			verifier.summary.RestoreCount++
+		if restorerecord.IsMarker(outcome) {
+			if verifier.markerCount++; verifier.heads[len(verifier.heads)-1].DecisionGroup == 0 {
+				verifier.summary.RestoreCount++
+			}
 		}
 		if !restorerecord.IsRoundSkip(outcome) && (attempt == nil || outcome.GetReason() != evaluation.SkipReason) {
 			return nil
@@ -194,7 +197,20 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 func (verifier *Verifier) verifyRoundCertificate(outcome *pomonav1.Outcome) error {
 	openTime := time.UnixMilli(outcome.OpenTimeUnixMs)
 	endTime := openTime.Add(maxAttemptDuration)
-	return verifyCertificate(outcome.GetAttempt(), outcome.Certificate, verifier.manifest, openTime, endTime)
+	check := func() error {
+		return verifyCertificate(outcome.GetAttempt(), outcome.Certificate, verifier.manifest, openTime, endTime)
+	}
+	if verifier.deferCheck == nil {
+		return check()
+	}
+	position := verifier.position
+	verifier.deferCheck(func() error {
+		if err := check(); err != nil {
+			return fmt.Errorf("record %d: %w", position, err)
+		}
+		return nil
+	})
+	return nil
 }
 
 func (verifier *Verifier) repeatsCharge(commit, end *pomonav1.Outcome) bool {

@@ -47,12 +47,15 @@ func (app *application) newAuditExportCommand() *cobra.Command {
 
 func (app *application) newAuditVerifyCommand() *cobra.Command {
 	var manifestPath string
-	var isLive bool
+	var isLive, isFull bool
 	command := &cobra.Command{
 		Use:   "verify [FILE]",
 		Short: "Verify the cluster's audit log, or an exported copy",
 		Long: `Verify the cluster's audit log, or an exported copy. It fails if a record was changed, removed, added or
-moved, if a round lacks the trustees' signatures, or if a model was released without its charge.`,
+moved, if a round lacks the trustees' signatures, or if a model was released without its charge.
+
+For a cluster with 100,000 records or more, it keeps a checkpoint in the user's cache directory. The next run
+verifies only the later records, and that they continue the checkpoint's hash chains.`,
 		Example: `  pomona audit verify
   pomona audit verify audit.jsonl --manifest manifest.json
   pomona audit verify audit.jsonl --live`,
@@ -69,7 +72,7 @@ moved, if a round lacks the trustees' signatures, or if a model was released wit
 		var summary audit.Summary
 		conclusion := "The cluster's log is intact."
 		if len(arguments) == 0 {
-			summary, err = audit.VerifyCluster(ctx, session, manifest)
+			summary, err = app.verifyClusterLog(ctx, session, manifest, isFull)
 		} else {
 			var copyVerifier *audit.Verifier
 			if copyVerifier, summary, err = verifyAuditFile(arguments[0], manifest); err != nil {
@@ -98,6 +101,7 @@ moved, if a round lacks the trustees' signatures, or if a model was released wit
 		return app.runWithSession(verifyLog)(command, arguments)
 	}
 	addManifestFlag(command, &manifestPath)
+	command.Flags().BoolVar(&isFull, "full", false, "read the cluster's whole log again, and replace the checkpoint")
 	command.Flags().BoolVar(&isLive, "live", false, "also verify the cluster's log, and that it continues FILE")
 	return command
 }
@@ -130,6 +134,9 @@ func (app *application) printAuditSummary(conclusion string, summary audit.Summa
 	return app.printResult(summary, func(writer io.Writer) {
 		fmt.Fprintf(writer, "%s\nRecords:\t%d\nCharged rounds:\t%d\nReleased models:\t%d\nCharged transactions:\t%d\n",
 			conclusion, summary.RecordCount, summary.ChargedRoundCount, summary.ReleasedModelCount, summary.ChargedTransactionCount)
+		if summary.ResumedCount > 0 {
+			fmt.Fprintf(writer, "Verified earlier:\t%d records, which --full reads again\n", summary.ResumedCount)
+		}
 		if summary.RestoreCount > 0 {
 			fmt.Fprintf(writer, "Restores:\t%d, each of which may have lost the records before it\n", summary.RestoreCount)
 		}

@@ -21,7 +21,7 @@ import (
 
 const sealedWindowCount = 64
 
-func (cluster *fixture) getReport() *health.Report {
+func (cluster *fixture) getRecoveredReport() *health.Report {
 	return health.NewReportWithoutTrustees(cluster.waitForRecovery())
 }
 
@@ -46,7 +46,7 @@ func (cluster *fixture) chargeTransactions(tokens []client.Token, first, end int
 
 func (cluster *fixture) waitUntilDropped() {
 	testutil.WaitUntil(cluster.t, "the nodes have only the window", func() bool {
-		history := cluster.getReport().History
+		history := cluster.getRecoveredReport().History
 		return history.DroppedCount > 0 && history.RecordCount-history.DroppedCount < sealedWindowCount*9/8
 	})
 }
@@ -98,15 +98,15 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	cluster.chargeTransactions(tokens, 0, transactionCount)
 	cluster.saveOutput("audit.jsonl", "hospital-1", "audit", "export")
 	expected := cluster.readHistory(tokens[11])
-	if history := cluster.getReport().History; history.DroppedCount > 0 || bytes.Count(expected.rareAccess, []byte("\n")) != 1+2 {
+	if history := cluster.getRecoveredReport().History; history.DroppedCount > 0 || bytes.Count(expected.rareAccess, []byte("\n")) != 1+2 {
 		t.Fatalf("the history is %+v and the patient's records are\n%s\nexpected nothing dropped, an enrollment and 2 transactions", history, expected.rareAccess)
 	}
 
 	testutil.Must(cluster.runCommand("admin", "archive", "add", second))
 	for killCount := 0; killCount < 2; killCount++ {
-		droppedCount := cluster.getReport().History.DroppedCount
+		droppedCount := cluster.getRecoveredReport().History.DroppedCount
 		testutil.WaitUntil(t, "more records are dropped, or all that can be", func() bool {
-			current := cluster.getReport().History.DroppedCount
+			current := cluster.getRecoveredReport().History.DroppedCount
 			return current > droppedCount || current > transactionCount-2*sealedWindowCount
 		})
 		cluster.killProcesses(cluster.LedgerNodes...)
@@ -124,7 +124,7 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	testutil.WaitUntil(t, "both copies are repaired, and status names one", func() bool {
 		repaired, _ := os.ReadFile(segments[0])
 		_, err := os.Stat(segments[1])
-		return err == nil && len(repaired) == len(intact) && slices.ContainsFunc(cluster.getReport().Warnings, func(warning string) bool {
+		return err == nil && len(repaired) == len(intact) && slices.ContainsFunc(cluster.getRecoveredReport().Warnings, func(warning string) bool {
 			return strings.Contains(warning, filepath.Base(segments[0])) || strings.Contains(warning, filepath.Base(segments[1]))
 		})
 	})

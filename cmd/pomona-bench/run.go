@@ -48,6 +48,7 @@ func newRunCommand() *cobra.Command {
 		"keep the cluster's data and logs in a new `DIRECTORY` (default: a temporary one, whose logs are kept on failure)")
 	flags.StringArrayVar(&options.ArchiveLocations, "archive", nil,
 		"archive to `LOCATION`, an absolute path or s3://BUCKET/PREFIX; repeat it for a second one (default: in --dir, one for each site)")
+	flags.Int64Var(&options.WindowRecords, "window", 0, "keep only `N` records of history on the nodes; needs two locations")
 	flags.IntVar(&options.firstCore, "first-core", 0, "skip `N` cores, so that several runs can share a machine")
 	flags.IntVar(&options.coreCount, "cores", 0, "use `N` cores instead of the workload's core_count")
 	flags.IntVar(&options.Topology.LedgerNodeCount, "ledger-nodes", 0,

@@ -139,8 +139,9 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	testutil.RequireNoError(t, os.Remove(strings.Replace(lost, third, first, 1)))
 	_, err = cluster.runCommand("ledger-1", "backup", "verify")
 	testutil.RequireErrorText(t, err, filepath.Base(lost)+" is missing")
-	// The restored ledger has only the first location, and the segment must be back in it.
+	// The restored ledger has the one location of its configuration. Adding the other again brings the segment back.
 	cluster.restoreLedger()
+	testutil.Must(cluster.runCommand("admin", "archive", "add", third))
 	cluster.checkHistory(expected)
 
 	cluster.destroyLedger()

@@ -64,7 +64,7 @@ func (report *Report) addGroupHistory(group *pomonav1.GroupHistoryStatus) {
 	total.RecordCount, total.SealedCount = total.RecordCount+group.RecordCount, total.SealedCount+group.SealedCount
 	total.DroppedCount, total.SealedBytes = total.DroppedCount+group.DroppedCount, total.SealedBytes+group.SealedBytes
 	if group.Loss != "" {
-		report.addProblem("decision group %d: %s", group.DecisionGroup, group.Loss)
+		report.addProblem("decision group %d: %s; copy the object into a location from a backup or an earlier location", group.DecisionGroup, group.Loss)
 	}
 	for _, err := range group.Errors {
 		report.addWarning("The history of decision group %d is not yet complete in every location: %s", group.DecisionGroup, err)

@@ -25,6 +25,9 @@ import (
 
 const startTimeout = 2 * time.Minute
 
+// minWindowAgeS exceeds the time for which the generator retries a transaction.
+const minWindowAgeS = 120
+
 // Options configure Run.
 type Options struct {
 	Workload *workload.Workload
@@ -36,6 +39,8 @@ type Options struct {
 	Topology localcluster.Topology
 	// ArchiveLocations replace the one in Directory.
 	ArchiveLocations []string
+	// WindowRecords, unless it is zero, replaces the window of history on the nodes, with minWindowAgeS.
+	WindowRecords int64
 	// IsSoak records memory and disk use over time, which the report then requires to be flat.
 	IsSoak bool
 	// HasRollingRestart restarts every process in turn, from a fifth of the duration on. The
@@ -83,6 +88,8 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 		BinaryPath:       options.BinaryPath,
 		Topology:         topology,
 		ArchiveLocations: options.ArchiveLocations,
+		WindowRecords:    options.WindowRecords,
+		WindowMinAgeS:    min(options.WindowRecords, minWindowAgeS),
 		ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, meter.addMetricsAddresses(injector.ConfigureProcess)),
 		OmitsLedgerID:    options.Upgrade.OldBinaryPath != "",
 	}

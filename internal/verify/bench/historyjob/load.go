@@ -60,15 +60,11 @@ func (run *job) openClient(principalText string) (*ledgerclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	path, err := run.cluster.IssueConfig(principal)
+	issued, err := run.cluster.Deployment.IssueIdentity(principal)
 	if err != nil {
 		return nil, err
 	}
-	configuration, err := config.Load(path)
-	if err != nil {
-		return nil, err
-	}
-	return ledgerclient.New(configuration.NewDialer(), configuration.LedgerAddresses), nil
+	return ledgerclient.New((&config.Config{Identity: issued}).NewDialer(), run.cluster.ListLedgerAddresses()), nil
 }
 
 func (run *job) closeClients() {

@@ -92,7 +92,7 @@ func (archive Archive) pruneSnapshots(
 }
 
 // pruneSegments deletes each writer's first segments, as long as they have no entry after oldestIndexes. A damaged segment
-// is judged by its time.
+// is judged by its time. The newest one stays, so that a restore can tell an idle ledger from a location that has lost its log.
 func (archive Archive) pruneSegments(ctx context.Context, oldestIndexes map[uint32]uint64, oldestTimeUnixMs int64, damage *[]error) error {
 	names, err := archive.listNames(ctx, archive.getSegments())
 	if err != nil {
@@ -100,7 +100,7 @@ func (archive Archive) pruneSegments(ctx context.Context, oldestIndexes map[uint
 	}
 	isFinished := map[string]bool{}
 	var obsoleteNames []string
-	for _, name := range names {
+	for _, name := range names[:max(0, len(names)-1)] {
 		timeUnixMs, writerID, _ := SegmentName(name).parse()
 		if isFinished[writerID] {
 			continue

@@ -194,7 +194,7 @@ func (origin *Origin) replayEpoch(ctx context.Context, view *epochView, load rep
 		return nil, replay.Coverage{}, err
 	}
 	coverage := source.GetCoverage()
-	// Pruning keeps the log since the older snapshot, and the decision groups' clocks always add to it.
+	// Pruning keeps the newest segment, also of an idle ledger.
 	hasSegments, err := view.HasSegments(ctx)
 	if !hasSegments && coverage.HasRun && len(coverage.Missing) == 0 {
 		coverage.Missing = append(coverage.Missing, errors.New("the archive has snapshots of a running ledger, and no location has any of its log"))

@@ -86,14 +86,15 @@ func Open(config Config) (*Host, error) {
 		bootPathPrefix: bootPathPrefix,
 	}
 	host.network = network.New(network.Config{
-		NodeID:           config.NodeID,
-		DeploymentID:     config.DeploymentID,
-		ResolveAddress:   config.ResolveAddress,
-		Dial:             config.Dial,
-		AuthenticatePeer: config.AuthenticatePeer,
-		AddHeaders:       config.AddHeaders,
-		Deliver:          host.deliverMessages,
-		Logger:           config.Logger,
+		NodeID:            config.NodeID,
+		DeploymentID:      config.DeploymentID,
+		ResolveAddress:    config.ResolveAddress,
+		Dial:              config.Dial,
+		AuthenticatePeer:  config.AuthenticatePeer,
+		AddHeaders:        config.AddHeaders,
+		GetClusterVersion: config.GetClusterVersion,
+		Deliver:           host.deliverMessages,
+		Logger:            config.Logger,
 	})
 	host.loop = newLoop(host)
 	host.startGoroutine(host.loop.run)

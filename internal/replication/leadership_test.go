@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/replication"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -185,4 +186,22 @@ func TestLeadershipTransferUnderLoadKeepsResultsDistinct(t *testing.T) {
 	cancel()
 	writers.Wait()
 	cluster.waitForConvergence(1, 2, 3)
+}
+
+func TestIdleLeaderWithAStalledQueryHandsOver(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, replication.Limits{})
+	release, stalledIDs := make(chan struct{}), make(chan uint64)
+	var query sync.WaitGroup
+	defer query.Wait()
+	defer close(release)
+	query.Go(func() {
+		cluster.callLeader(func(ctx context.Context, leader *replication.Host) error {
+			return leader.Read(ctx, testGroup, func(statestore.StateMachine) {
+				stalledIDs <- testutil.Must(leader.GetStatus(testGroup)).LeaderID
+				<-release
+			})
+		})
+	})
+	cluster.waitForOtherLeader(<-stalledIDs)
 }

@@ -60,6 +60,8 @@ type loop struct {
 	// touched has the runners with an event since their last flush.
 	touched   []*runner
 	nextBatch logBatch
+	load      loadMeter
+	spread    spreadController
 	// hedgeTimer runs while hedgingCount, the number of runners whose canHedge is set, is positive.
 	hedgeTimer   *time.Timer
 	hedgingCount int
@@ -110,12 +112,14 @@ func (loop *loop) run() {
 			}
 		case <-loop.passRequests:
 		}
+		startTime := time.Now()
 		loop.drainMailbox()
 		if isClosed(loop.host.directory.failed) {
 			return
 		}
 		loop.flushRunners()
 		loop.host.network.Flush()
+		loop.load.passDuration += time.Since(startTime)
 	}
 }
 
@@ -130,7 +134,10 @@ func (loop *loop) tickRunners() {
 		}
 	}
 	if !isInPhase {
-		loop.host.network.SendPings()
+		loop.host.network.SendPings(loop.spread.level)
+	}
+	if loop.tickCount%int64(loadInterval/replica.TickInterval) == 0 {
+		loop.tickLoad()
 	}
 }
 

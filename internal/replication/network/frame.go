@@ -26,12 +26,19 @@ const (
 	// framePing holds the sender's clock in nanoseconds, which framePong echoes.
 	framePing
 	framePong
+	// The kinds below need cluster version 4. frameHeartbeats holds a list of byte strings, which are the heartbeats and
+	// heartbeat responses of all groups in one write.
+	frameHeartbeats
+	// frameSpreadLevel holds the argument of [Network.SendPings].
+	frameSpreadLevel
 )
 
 type frame struct {
-	kind      frameKind
-	message   *wire.Message
-	timestamp time.Duration
+	kind        frameKind
+	message     *wire.Message
+	timestamp   time.Duration
+	heartbeats  []*wire.Message
+	spreadLevel int
 }
 
 func (frame frame) estimateSize() int {
@@ -49,6 +56,14 @@ func appendFrame(buffer []byte, frame frame) []byte {
 	switch frame.kind {
 	case frameMessage:
 		buffer = wire.AppendMessage(buffer, frame.message)
+	case frameHeartbeats:
+		buffer = wire.AppendIntegers(buffer, uint64(len(frame.heartbeats)))
+		var encoded [128]byte
+		for _, message := range frame.heartbeats {
+			buffer = wire.AppendBytes(buffer, wire.AppendMessage(encoded[:0], message))
+		}
+	case frameSpreadLevel:
+		buffer = wire.AppendIntegers(buffer, uint64(frame.spreadLevel))
 	case framePing, framePong:
 		buffer = wire.AppendIntegers(buffer, uint64(frame.timestamp))
 	}
@@ -68,7 +83,7 @@ func readFrame(reader io.Reader, from, to uint64) (frame, error) {
 		return frame{}, err
 	}
 	result, length := frame{kind: frameKind(header[0])}, binary.BigEndian.Uint32(header[1:])
-	if result.kind > framePong || length > maxFrameBytes {
+	if result.kind > frameSpreadLevel || length > maxFrameBytes {
 		return frame{}, fmt.Errorf("%w: frame has kind %d and length %d", wire.ErrMalformed, result.kind, length)
 	}
 	payload := make([]byte, length)
@@ -81,7 +96,18 @@ func readFrame(reader io.Reader, from, to uint64) (frame, error) {
 		return result, err
 	}
 	decoder := wire.NewDecoder(payload)
-	if result.kind != frameKeepalive {
+	switch result.kind {
+	case frameHeartbeats:
+		for count := decoder.ReadLength(); count > 0; count-- {
+			message, err := wire.DecodeMessage(decoder.ReadBytes(), from, to)
+			if err != nil {
+				return frame{}, err
+			}
+			result.heartbeats = append(result.heartbeats, message)
+		}
+	case frameSpreadLevel:
+		result.spreadLevel = int(decoder.ReadBounded("spread level", math.MaxUint8))
+	case framePing, framePong:
 		result.timestamp = time.Duration(decoder.ReadBounded("timestamp", math.MaxInt64))
 	}
 	return result, decoder.Finish()

@@ -45,6 +45,8 @@ type Config struct {
 	AuthenticatePeer func(request *http.Request) (nodeID uint64, err error)
 	// AddHeaders, unless it is nil, extends the header of each upgrade request.
 	AddHeaders func(header http.Header)
+	// GetClusterVersion returns a version that every node supports. If it is nil, only the frames of version 3 are sent.
+	GetClusterVersion func() uint32
 	// Deliver receives the messages that have arrived together, and owns the slice. Their connection is not read until it returns.
 	Deliver func(messages []*wire.Message)
 	Logger  *slog.Logger
@@ -78,6 +80,9 @@ type peer struct {
 	roundTrip               *latency.Estimator
 	// idlePingCount counts the pings since the peer was last used. It is guarded by the network's mutex.
 	idlePingCount int
+	// spreadLevel counts until spreadEndTime. Both are guarded by the network's mutex.
+	spreadLevel   int
+	spreadEndTime time.Time
 }
 
 // New returns a network that dials peers on demand.
@@ -128,12 +133,21 @@ func (network *Network) Send(message *wire.Message) {
 	} else if message.IsBulk {
 		sender = peer.bulk
 	}
-	network.enqueueFrame(sender, frame{kind: frameMessage, message: message})
+	if !isHeartbeat(message) || !network.hasFourthVersion() {
+		network.enqueueFrame(sender, frame{kind: frameMessage, message: message})
+	} else if sender.enqueueHeartbeat(message) {
+		network.sentMessageCount.Add(1)
+		network.addUnflushed(sender)
+	}
 }
 
 func (network *Network) enqueueFrame(sender *sender, frame frame) {
 	network.sentMessageCount.Add(1)
 	sender.enqueue(frame)
+	network.addUnflushed(sender)
+}
+
+func (network *Network) addUnflushed(sender *sender) {
 	network.unflushedMutex.Lock()
 	defer network.unflushedMutex.Unlock()
 	if !slices.Contains(network.unflushed, sender) {
@@ -178,16 +192,21 @@ func (network *Network) addInboundCount(nodeID uint64, count int) {
 // GetSentMessageCount returns the number of messages, pings and pongs that have been queued.
 func (network *Network) GetSentMessageCount() uint64 { return network.sentMessageCount.Load() }
 
-// SendPings queues a ping for each peer until the next Flush, so that it shares the write of the heartbeats.
-func (network *Network) SendPings() {
+// SendPings queues a ping for each peer until the next Flush, so that it shares the write of the heartbeats. It also tells
+// the peers this node's spreadLevel.
+func (network *Network) SendPings(spreadLevel int) {
+	sendsLevel := spreadLevel > 0 && network.hasFourthVersion()
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	for nodeID, peer := range network.peers {
 		if peer.idlePingCount++; peer.idlePingCount > int(idleTimeout/PingInterval) {
 			peer.cancel()
 			delete(network.peers, nodeID)
-		} else {
-			network.enqueueFrame(peer.control, frame{kind: framePing, timestamp: time.Since(network.startTime)})
+			continue
+		}
+		network.enqueueFrame(peer.control, frame{kind: framePing, timestamp: time.Since(network.startTime)})
+		if sendsLevel {
+			network.enqueueFrame(peer.control, frame{kind: frameSpreadLevel, spreadLevel: spreadLevel})
 		}
 	}
 }

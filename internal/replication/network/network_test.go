@@ -142,6 +142,28 @@ func TestPeerIsStoppedOnlyIfItRefusesAndHasNoConnection(t *testing.T) {
 	}
 }
 
+func TestHeartbeatsOfAllGroupsAreOneMessageFromVersion4(t *testing.T) {
+	const groupCount = 20
+	for version, expectedCount := range map[uint32]uint64{3: groupCount, 4: 1} {
+		groupIDs := make(chan uint32, groupCount)
+		config := startReceiver(t, nil, func(message *wire.Message) { groupIDs <- message.GroupID })
+		config.GetClusterVersion = func() uint32 { return version }
+		network := New(config)
+		for groupID := range uint32(groupCount) {
+			network.Send(makeRaftMessage(groupID, raftpb.MsgHeartbeat))
+		}
+		network.Flush()
+		for expected := range uint32(groupCount) {
+			if groupID := <-groupIDs; groupID != expected {
+				t.Errorf("version %d: heartbeat is for group %d, expected %d", version, groupID, expected)
+			}
+		}
+		if network.Close(); network.GetSentMessageCount() != expectedCount {
+			t.Errorf("version %d: %d messages were sent, expected %d", version, network.GetSentMessageCount(), expectedCount)
+		}
+	}
+}
+
 func TestSendQueueIsBounded(t *testing.T) {
 	sender := newSender(&Config{}, 2, 1000)
 	for range 100 {
@@ -156,6 +178,8 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(appendFrame(nil, frame{kind: frameKeepalive}))
 	f.Add(appendFrame(nil, frame{kind: framePing, timestamp: time.Hour}))
 	f.Add(appendFrame(nil, frame{kind: frameMessage, message: makeRaftMessage(3, raftpb.MsgVote)}))
+	f.Add(appendFrame(nil, frame{kind: frameHeartbeats, heartbeats: []*wire.Message{makeRaftMessage(3, raftpb.MsgHeartbeat)}}))
+	f.Add(appendFrame(nil, frame{kind: frameSpreadLevel, spreadLevel: 2}))
 	f.Add([]byte{byte(frameMessage), 0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := readFrame(bytes.NewReader(data), 1, 2)

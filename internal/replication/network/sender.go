@@ -43,6 +43,8 @@ type sender struct {
 	mutex       sync.Mutex
 	queue       []frame
 	queuedBytes int
+	// heartbeatIndex is that of the frameHeartbeats in queue, if it has one.
+	heartbeatIndex int
 	// idleConnection is set while the sender's goroutine waits, with nothing left to write.
 	idleConnection nonBlockingConnection
 	directBuffer   []byte

@@ -150,6 +150,10 @@ func (network *Network) readConnection(connection net.Conn, from uint64) error {
 		switch frame.kind {
 		case frameMessage:
 			messages = append(messages, frame.message)
+		case frameHeartbeats:
+			messages = append(messages, frame.heartbeats...)
+		case frameSpreadLevel:
+			network.recordSpreadLevel(from, frame.spreadLevel)
 		case framePing, framePong:
 			network.handlePing(from, frame)
 		}

@@ -20,6 +20,7 @@ type applier struct {
 	// isBarrier may be nil.
 	isBarrier func(command []byte) bool
 	archive   archiveState
+	queries   queryCounter
 
 	mutex   sync.RWMutex
 	store   *storage.BufferedStore
@@ -36,6 +37,7 @@ type applier struct {
 // ReadMachine calls read with the state machine, under its read lock. The
 // replica must have recovered. Any thread may call it.
 func (replica *Replica) ReadMachine(read func(machine statestore.StateMachine)) {
+	defer replica.applier.queries.startQuery().Add(-1)
 	replica.applier.mutex.RLock()
 	defer replica.applier.mutex.RUnlock()
 	if replica.applier.isTorn {

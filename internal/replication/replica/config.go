@@ -53,6 +53,8 @@ type Environment interface {
 	// while a peer or the disk does not respond.
 	GetRoundTrip(nodeID uint64) time.Duration
 	GetSyncLatency() time.Duration
+	// GetSpreadLevel returns the index of the ranking that a node, which may be this one, asks for because of its load.
+	GetSpreadLevel(nodeID uint64) int
 	// IsExcused reports whether the operator has declared that nodeID will never
 	// run again.
 	IsExcused(nodeID uint64) bool

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -8,9 +9,14 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
-// electionTicks is the shortest silence after which a follower campaigns. The
-// longest is half as much again.
-const electionTicks = ticksPerSecond
+const (
+	// electionTicks is the silence after which a follower gives up its leader.
+	electionTicks = ticksPerSecond
+	// leaseSkewTicks covers the difference between the times at which two followers do so.
+	leaseSkewTicks = 2
+	// campaignStepTicks separates the campaigns of two voters that are next to each other in the ranking.
+	campaignStepTicks = 3
+)
 
 // electionTimer replaces Raft's own timer, which draws from crypto/rand and so
 // cannot be replayed. Only a leader's RawNode is ever ticked.
@@ -61,7 +67,7 @@ func (replica *Replica) noteElection(isNewTerm bool) {
 // estimateElectionTicks returns the time for two round trips, which is zero for
 // a healthy replica.
 func (replica *Replica) estimateElectionTicks() int64 {
-	return int64(2 * min(replica.handover.latency, time.Second) / TickInterval)
+	return int64(2 * min(replica.handover.minLatency, time.Second) / TickInterval)
 }
 
 // notePreVote breaks the tie between two pre-candidates, in favor of the better
@@ -124,9 +130,34 @@ func (replica *Replica) adoptCommitIndex(message *raftpb.Message) {
 
 func (replica *Replica) isYielding() bool { return replica.tickCount < replica.election.yieldEndTick }
 
+// abandonLeader makes a follower answer candidates, and campaign after delayTicks and after the voters that rank before it.
+// Groups with the same ranking thus elect the same node. A follower that is wrong disturbs nobody: a pre-vote fails unless a
+// majority has abandoned the leader, and the next heartbeat restores it.
+func (replica *Replica) abandonLeader(delayTicks int64) {
+	ownRank := replica.getRank(replica.nodeID)
+	for _, nodeID := range replica.getAppliedMembership().Voters {
+		if cmp.Or(cmp.Compare(replica.getRank(nodeID), ownRank), cmp.Compare(nodeID, replica.nodeID)) < 0 &&
+			nodeID != replica.softState.Lead && !replica.isAbsent(nodeID) && !replica.environment.IsStopped(nodeID) {
+			delayTicks += campaignStepTicks + replica.estimateElectionTicks()
+		}
+	}
+	replica.election.campaignTick = replica.tickCount + delayTicks
+	requireSuccess(replica.node.ForgetLeader())
+	replica.processReady()
+}
+
+// abandonStoppedLeader spares the election timeout if the leader's process has ended. recoveringID is zero, or a node whose
+// new incarnation has asked to recover, which can precede the refusal of any dial.
+func (replica *Replica) abandonStoppedLeader(recoveringID uint64) {
+	if leaderID := replica.softState.Lead; leaderID != 0 && !replica.isLeader() &&
+		(leaderID == recoveringID || replica.environment.IsStopped(leaderID)) {
+		replica.abandonLeader(0)
+	}
+}
+
 func (replica *Replica) tickElection() {
-	if replica.softState.Lead != 0 && replica.tickCount >= replica.election.leaseEndTick {
-		requireSuccess(replica.node.ForgetLeader())
+	if replica.abandonStoppedLeader(0); replica.softState.Lead != 0 && replica.tickCount >= replica.election.leaseEndTick {
+		replica.abandonLeader(leaseSkewTicks)
 	}
 	if replica.tickCount >= replica.election.campaignTick && !replica.isYielding() && !replica.isAbsent(replica.nodeID) {
 		// A pre-vote changes no term, so it is repeated quickly.

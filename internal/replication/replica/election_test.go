@@ -110,3 +110,43 @@ func TestDelayedRejectionOmitsCommitIndexOfLaterTerm(t *testing.T) {
 		t.Errorf("rejection has term %d and commit index %d, expected 2 and at most 1", rejection.GetTerm(), rejection.GetCommit())
 	}
 }
+
+func TestFollowersCampaignInTheOrderOfTheRanking(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		ranking           []uint64
+		stoppedIDs        []uint64
+		isLeaderRestarted bool
+		expectedTickCount int64
+	}{
+		"first, stopped leader":   {[]uint64{2, 1, 3}, []uint64{2}, false, 1},
+		"first, restarted leader": {[]uint64{2, 1, 3}, nil, true, 1},
+		"second, stopped leader":  {[]uint64{2, 3, 1}, []uint64{2}, false, 1 + campaignStepTicks},
+		"second, both stopped":    {[]uint64{2, 3, 1}, []uint64{2, 3}, false, 1},
+		"first, silent leader":    {[]uint64{2, 1, 3}, []uint64{3}, false, electionTicks + leaseSkewTicks},
+		"second, silent leader":   {[]uint64{2, 3, 1}, nil, false, electionTicks + leaseSkewTicks + campaignStepTicks},
+	} {
+		group, tickCount := newScriptedFollower(t), int64(0)
+		group.SetLeaderRankings(testCase.ranking)
+		if group.stoppedIDs = testCase.stoppedIDs; testCase.isLeaderRestarted {
+			group.deliver(2, &wire.RecoveryRequest{Nonce: 9, Round: 1})
+		}
+		for ; len(group.listSent(3, raftpb.MsgPreVote)) == 0 && tickCount < 2*electionTicks; tickCount++ {
+			group.Tick()
+			group.runTasks()
+		}
+		if tickCount != testCase.expectedTickCount {
+			t.Errorf("%s: the campaign began after %d ticks, expected %d", name, tickCount, testCase.expectedTickCount)
+		}
+	}
+}
+
+func TestFollowerOfARunningLeaderGrantsNoPreVote(t *testing.T) {
+	for _, stoppedIDs := range [][]uint64{nil, {2}} {
+		group, request := newScriptedFollower(t), makePreVoteRequest(3)
+		group.stoppedIDs, request.Index, request.LogTerm = stoppedIDs, new(uint64(2)), new(uint64(2))
+		group.deliver(3, request)
+		if responseCount := len(group.listSent(3, raftpb.MsgPreVoteResp)); responseCount != len(stoppedIDs) {
+			t.Errorf("%d responses were sent with stopped nodes %v, expected %d", responseCount, stoppedIDs, len(stoppedIDs))
+		}
+	}
+}

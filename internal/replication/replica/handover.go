@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -37,17 +38,20 @@ const (
 	commitSampleTicks = ticksPerSecond / 2
 )
 
-// minStallTicks is the duration from which a task of each queue counts as latency. Healthy replicas have shorter ones under load.
-var minStallTicks = [QueueCount]int64{QueueLog: ticksPerSecond, QueueApply: 3 * ticksPerSecond, QueueCheckpoint: 10 * ticksPerSecond}
-
 // handoverState decides when a leader transfers leadership.
 type handoverState struct {
 	// rankings has the order of the preferred leaders for each spread level.
 	rankings [][]uint64
 	// preferred is the result of findPreferredLeader during the last preferredTickCount ticks.
 	preferred *peer
-	// latency estimates how long this replica would take to commit as leader.
-	latency time.Duration
+	// spreadLevel is the highest that a voter's node asks for.
+	spreadLevel int
+	// latency is how long a command takes on this replica, and minLatency the least that it can take (latency.go).
+	latency, minLatency time.Duration
+	sample              commandSample
+	penalty             latencyPenalty
+	// slowHandoverTick is when this leader last began to hand over because it was slow, or zero.
+	slowHandoverTick int64
 	// roundTrip is the round trip to the nearest quorum.
 	roundTrip time.Duration
 	// peakLatencies maps a node ID to the decaying maximum of the latencies that it reported to this leader.
@@ -80,12 +84,20 @@ func (state *handoverState) applyBackoff(tickCount int64) int64 {
 // ranking for each spread level, and the last one also applies to higher levels. A voter that it omits ranks last.
 func (replica *Replica) SetLeaderRankings(rankings ...[]uint64) { replica.handover.rankings = rankings }
 
+// tickSpreadLevel runs on followers too, so that they campaign in the order of the ranking that is in use.
+func (replica *Replica) tickSpreadLevel() {
+	replica.handover.spreadLevel = 0
+	for _, nodeID := range replica.getAppliedMembership().Voters {
+		replica.handover.spreadLevel = max(replica.handover.spreadLevel, replica.environment.GetSpreadLevel(nodeID))
+	}
+}
+
 // getRank returns zero for the most preferred leader.
 func (replica *Replica) getRank(nodeID uint64) int {
 	if len(replica.handover.rankings) == 0 {
 		return 0
 	}
-	ranking := replica.handover.rankings[0]
+	ranking := replica.handover.rankings[min(replica.handover.spreadLevel, len(replica.handover.rankings)-1)]
 	if index := slices.Index(ranking, nodeID); index >= 0 {
 		return index
 	}
@@ -143,45 +155,24 @@ func (replica *Replica) startHandover(nodeID uint64) {
 	replica.processReady()
 }
 
+// forceHandover makes the successor campaign although it lacks uncommitted entries. Raft would first send it those, which is
+// what a slow leader cannot do. The successor wins unless a majority has one of them, and their proposals then fail.
+func (replica *Replica) forceHandover() {
+	status := replica.node.Status()
+	if successorID := status.LeadTransferee; successorID != 0 && status.Progress[successorID].Match >= replica.hardState.CommitIndex {
+		replica.send(successorID, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: new(replica.hardState.Term)})
+	}
+}
+
 func (replica *Replica) isHandingOver() bool { return replica.node.BasicStatus().LeadTransferee != 0 }
 
 // resetHandover starts a term as leader.
 func (replica *Replica) resetHandover() {
 	state := &replica.handover
 	state.resetTickCounts()
-	state.peakLatencies = map[uint64]time.Duration{}
+	state.peakLatencies, state.slowHandoverTick = map[uint64]time.Duration{}, 0
+	state.sample = commandSample{startTick: replica.tickCount}
 	state.olderCommitIndex, state.newerCommitIndex = replica.hardState.CommitIndex, replica.hardState.CommitIndex
-}
-
-// tickStalls returns how long a stalled task has delayed commands, or zero. A read or write of one file can stall while
-// the log's syncs finish.
-func (replica *Replica) tickStalls() (stallDuration time.Duration) {
-	for queue := range QueueCount {
-		if replica.taskCounts[queue] > 0 && (queue != QueueCheckpoint || replica.hasBacklog()) {
-			replica.stallTickCounts[queue]++
-		}
-		// A follower reports every stall that is not much shorter than one which its leader counts.
-		if tickCount := replica.stallTickCounts[queue]; tickCount >= minStallTicks[queue] ||
-			!replica.isLeader() && slowFactor*tickCount >= minStallTicks[queue] {
-			stallDuration = max(stallDuration, time.Duration(tickCount)*TickInterval)
-		}
-	}
-	return stallDuration
-}
-
-// measureLatency takes the largest of the disk's latency, the duration of a stall and the round trip to
-// the nearest quorum. It is called once at each tick.
-func (replica *Replica) measureLatency() {
-	voters := replica.getAppliedMembership().Voters
-	roundTrips := make([]time.Duration, 1, 8) // This replica's own is zero.
-	for _, nodeID := range voters {
-		if nodeID != replica.nodeID {
-			roundTrips = append(roundTrips, replica.environment.GetRoundTrip(nodeID))
-		}
-	}
-	slices.Sort(roundTrips)
-	replica.handover.roundTrip = roundTrips[len(voters)/2]
-	replica.handover.latency = max(replica.environment.GetSyncLatency(), replica.tickStalls(), replica.handover.roundTrip)
 }
 
 // listCaughtUpMembers returns the other members that answer and have applied
@@ -283,7 +274,11 @@ func (replica *Replica) tickHandover() {
 		successor := replica.findSuccessor()
 		replica.logger.Warn("leader is slow and hands over", "latency", state.latency, "successor", successor.nodeID)
 		replica.counters.SlowHandovers++
+		state.slowHandoverTick = replica.tickCount
+		replica.startPenalty()
 		replica.startHandover(successor.nodeID)
+	case state.slowHandoverTick != 0 && replica.tickCount == state.slowHandoverTick+slowTicks:
+		replica.forceHandover()
 	case state.preferredTickCount >= state.applyBackoff(preferredTicks) && !replica.isHandingOver():
 		replica.counters.PreferredHandovers++
 		replica.startHandover(preferred.nodeID)

@@ -98,45 +98,14 @@ func TestBacklogRefusesNoUrgentCommand(t *testing.T) {
 	}
 }
 
-func TestLeaderHandsOverIfOneTaskStalls(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		queue                               Queue
-		hasBacklog, finishesTasks, mustMove bool
-	}{
-		"log":                     {QueueLog, false, false, true},
-		"apply":                   {QueueApply, false, false, true},
-		"busy apply":              {QueueApply, false, true, false},
-		"checkpoint":              {QueueCheckpoint, false, false, false},
-		"checkpoint with backlog": {QueueCheckpoint, true, false, true},
-	} {
-		group, runTicks := newScriptedLeader(t)
-		runTicks(1, 0, 0, 0)
-		group.countTask(testCase.queue, func() {})
-		for range 12 * ticksPerSecond {
-			if testCase.finishesTasks {
-				group.countTask(testCase.queue, func() {})()
-			}
-			if testCase.hasBacklog {
-				group.limits.CheckpointBytes = 0
-			}
-			group.measureLatency()
-			// With the limit of 0, the scripted tasks would finish a checkpoint.
-			group.limits = DefaultLimits
-			runTicks(1, group.handover.latency, 0, 0)
+func TestSpreadLevelOfAnyVoterSelectsTheRanking(t *testing.T) {
+	group, runTicks := newScriptedLeader(t)
+	group.SetLeaderRankings([]uint64{1, 2, 3}, []uint64{3, 1, 2})
+	for _, expectedCount := range []uint64{0, 1} {
+		group.spreadLevels = map[uint64]int{2: 2 * int(expectedCount)}
+		group.tickSpreadLevel()
+		if runTicks(2*preferredTicks, 0, 0, 0); group.counters.PreferredHandovers != expectedCount {
+			t.Errorf("PreferredHandovers is %d with levels %v, expected %d", group.counters.PreferredHandovers, group.spreadLevels, expectedCount)
 		}
-		if handoverCount := group.counters.SlowHandovers; handoverCount > 0 != testCase.mustMove {
-			t.Errorf("%s: SlowHandovers is %d, with mustMove %t", name, handoverCount, testCase.mustMove)
-		}
-	}
-}
-
-func TestFollowerReportsAStallJustBelowTheLeadersThreshold(t *testing.T) {
-	group, tickCount := newScriptedGroup(t), minStallTicks[QueueLog]-1
-	group.countTask(QueueLog, func() {})
-	for range tickCount {
-		group.measureLatency()
-	}
-	if expected := time.Duration(tickCount) * TickInterval; group.handover.latency != expected {
-		t.Errorf("latency is %v, expected %v", group.handover.latency, expected)
 	}
 }

@@ -101,6 +101,7 @@ func (replica *Replica) stepRaft(message *raftpb.Message) {
 		}
 		return
 	case raftpb.MsgPreVote:
+		replica.abandonStoppedLeader(0)
 		replica.adoptCommitIndex(message)
 		replica.notePreVote(message)
 	case raftpb.MsgPreVoteResp:

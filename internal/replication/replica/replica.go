@@ -56,8 +56,6 @@ type Replica struct {
 	applied    wire.Position
 	applier    applier
 	taskCounts [QueueCount]int
-	// stallTickCounts has, for each queue, the ticks at which it had a task since it last finished one.
-	stallTickCounts [QueueCount]int64
 
 	// recovery is nil once the replica has recovered. Exactly one of receiver
 	// and node is set after that, and at most receiver before.
@@ -197,6 +195,7 @@ func (replica *Replica) AddSeedPeers(nodeIDs []uint64) {
 func (replica *Replica) Tick() {
 	replica.tickCount++
 	replica.measureLatency()
+	replica.tickSpreadLevel()
 	switch {
 	case replica.comparison.isDiverged:
 	case replica.announcement != nil:
@@ -242,6 +241,7 @@ func (replica *Replica) Step(message *wire.Message) {
 			replica.stepRaft(body)
 		}
 	case *wire.RecoveryRequest:
+		replica.abandonStoppedLeader(sender.nodeID)
 		replica.handleRecoveryRequest(sender, *body)
 	case *wire.RecoveryResponse:
 		replica.handleRecoveryResponse(sender.nodeID, body)
@@ -301,7 +301,6 @@ func (replica *Replica) countTask(queue Queue, done func()) func() {
 	replica.taskCounts[queue]++
 	return func() {
 		replica.taskCounts[queue]--
-		replica.stallTickCounts[queue] = 0
 		done()
 	}
 }

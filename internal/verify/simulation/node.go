@@ -130,7 +130,7 @@ func (node *node) startReplica(group *group) {
 		Logger:      simulation.logger.With("node", node.id),
 	})
 	started.core.AddSeedPeers(group.placement)
-	started.core.SetLeaderRankings([]uint64{group.preferredLeader})
+	started.core.SetLeaderRankings([]uint64{group.preferredLeader}, group.placement[len(group.placement)-1:])
 	node.replicas[group.id] = started
 }
 
@@ -283,6 +283,11 @@ func (simulated *simulatedReplica) GetRoundTrip(nodeID uint64) time.Duration {
 		return peer.getSilence()
 	}
 	return maxMessageDelay + node.getSlowDelay() + peer.getSlowDelay()
+}
+
+// GetSpreadLevel makes a slow node ask for the second ranking.
+func (simulated *simulatedReplica) GetSpreadLevel(nodeID uint64) int {
+	return int(simulated.node.simulation.getNode(nodeID).getSlowDelay() / slowDelay)
 }
 
 func (simulated *simulatedReplica) GetSyncLatency() time.Duration {

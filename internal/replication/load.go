@@ -1,0 +1,91 @@
+package replication
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	loadInterval = 250 * time.Millisecond
+	// The mean load follows a change with the time constant loadTimeConstant.
+	loadTimeConstant = 2 * time.Second
+	// The spread level rises at a mean load of busyLoad, and returns to zero after a delay below quietLoad. Gathering the
+	// leaders of five nodes on one about doubles its load, so the gap between the two prevents a cycle.
+	busyLoad, quietLoad = 0.8, 0.25
+	maxSpreadLevel      = 2
+	// The delay doubles, from minGatherDelay, each time that the leaders spread again within maxGatherDelay.
+	minGatherDelay, maxGatherDelay = 10 * time.Second, 10 * time.Minute
+	// A node whose commands take saturatedCommandDuration lacks some resource, whatever its cores do.
+	saturatedCommandDuration = 500 * time.Millisecond
+)
+
+// spreadController decides how far a node asks its groups' leaders to spread. See [replica.Replica.SetLeaderRankings].
+type spreadController struct {
+	level    int
+	meanLoad float64
+	// quietDuration is how long meanLoad has been below quietLoad, and gatheredDuration how long level has been zero.
+	quietDuration, gatheredDuration, gatherDelay time.Duration
+}
+
+// addSample must be called every loadInterval, with the load from 0 to 1 since the last call, and the peers' highest level.
+func (controller *spreadController) addSample(load float64, peerLevel int) {
+	controller.meanLoad += (load - controller.meanLoad) * float64(loadInterval) / float64(loadTimeConstant)
+	level := controller.level
+	if controller.quietDuration += loadInterval; controller.meanLoad >= quietLoad {
+		// Adopting the peers' level keeps the leaders apart if the node that raised it fails.
+		level, controller.quietDuration = max(level, peerLevel), 0
+	} else if controller.quietDuration >= controller.gatherDelay {
+		level = 0
+	}
+	if controller.meanLoad >= busyLoad {
+		// Restarting from quietLoad gives the leaders time to move before the next level.
+		level, controller.meanLoad = min(level+1, maxSpreadLevel), quietLoad
+	}
+	if controller.level == 0 && level > 0 {
+		if controller.gatheredDuration >= maxGatherDelay {
+			controller.gatherDelay = 0
+		}
+		controller.gatherDelay = min(max(2*controller.gatherDelay, minGatherDelay), maxGatherDelay)
+	}
+	if controller.level, controller.gatheredDuration = level, controller.gatheredDuration+loadInterval; level > 0 {
+		controller.gatheredDuration = 0
+	}
+}
+
+// loadMeter holds the totals at the start of an interval. It belongs to the loop.
+type loadMeter struct {
+	startTime   time.Time
+	cpuDuration time.Duration
+	// passDuration is the time that the loop has worked since startTime.
+	passDuration time.Duration
+}
+
+// tickLoad takes the highest utilization of the resources that a leader can exhaust: the process's cores, and the loop's one thread.
+// The machine's other processes do not count, because spreading needs more CPU time, not less.
+func (loop *loop) tickLoad() {
+	now, previous := time.Now(), loop.load
+	var usage unix.Rusage
+	// With RUSAGE_SELF and a valid pointer, the call cannot fail.
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	loop.load = loadMeter{startTime: now, cpuDuration: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	busyDuration := max((loop.load.cpuDuration-previous.cpuDuration)/time.Duration(runtime.GOMAXPROCS(0)), previous.passDuration)
+	load := min(float64(busyDuration)/float64(now.Sub(previous.startTime)), 1)
+	for _, runner := range loop.runners {
+		if runner.core.GetLeadership().IsLeader && runner.core.GetCommandDuration() >= saturatedCommandDuration {
+			load = 1
+		}
+	}
+	host, previousLevel := loop.host, loop.spread.level
+	if loop.spread.addSample(load, host.network.GetHighestSpreadLevel()); loop.spread.level != previousLevel {
+		host.config.Logger.Info("the node's load has changed the spread of leaders", "level", loop.spread.level)
+	}
+}
+
+func (runner *runner) GetSpreadLevel(nodeID uint64) int {
+	if nodeID == runner.host.config.NodeID {
+		return runner.host.loop.spread.level
+	}
+	return runner.host.network.GetSpreadLevel(nodeID)
+}

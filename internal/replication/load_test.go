@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"testing"
+	"time"
+)
+
+// countLevelChanges runs controller for duration, with the load that each level would cause.
+func countLevelChanges(controller *spreadController, duration time.Duration, loadsByLevel ...float64) (changeCount int) {
+	for range duration / loadInterval {
+		level := controller.level
+		if controller.addSample(loadsByLevel[level], 0); controller.level != level {
+			changeCount++
+		}
+	}
+	return changeCount
+}
+
+func TestLeadersSpreadOnlyAsFarAsTheLoadRequires(t *testing.T) {
+	for expectedLevel, loads := range [][]float64{{0.7, 0.5, 0.3}, {1, 0.6, 0.4}, {1, 1, 1}} {
+		var controller spreadController
+		if changeCount := countLevelChanges(&controller, time.Hour, loads...); changeCount != expectedLevel || controller.level != expectedLevel {
+			t.Errorf("loads %v: level is %d after %d changes, expected %d", loads, controller.level, changeCount, expectedLevel)
+		}
+		if countLevelChanges(&controller, 2*minGatherDelay, 0.1, 0.1, 0.1); controller.level != 0 {
+			t.Errorf("loads %v: level is %d after the load has ended, expected 0", loads, controller.level)
+		}
+	}
+}
+
+func TestLoadThatOnlyGatheringCausesChangesTheLevelRarely(t *testing.T) {
+	var controller spreadController
+	countLevelChanges(&controller, time.Hour, 1, 0.1, 0.1)
+	if changeCount, limit := countLevelChanges(&controller, time.Hour, 1, 0.1, 0.1), 2*int(time.Hour/maxGatherDelay); changeCount > limit {
+		t.Errorf("the level changed %d times in an hour, expected at most %d", changeCount, limit)
+	}
+}
+
+func TestOnlyALoadedNodeAdoptsItsPeersLevel(t *testing.T) {
+	for load, expectedLevel := range map[float64]int{0.1: 0, 0.5: 2} {
+		var controller spreadController
+		for range time.Minute / loadInterval {
+			controller.addSample(load, 2)
+		}
+		if controller.level != expectedLevel {
+			t.Errorf("level is %d at a load of %v, expected %d", controller.level, load, expectedLevel)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package network
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/replication/wire"
+)
+
+// spreadLevelLifetime is how long a peer's frameSpreadLevel counts. A peer at level zero sends none.
+const spreadLevelLifetime = 2 * time.Second
+
+func isHeartbeat(message *wire.Message) bool {
+	body, _ := message.Body.(*raftpb.Message)
+	return body.GetType() == raftpb.MsgHeartbeat || body.GetType() == raftpb.MsgHeartbeatResp
+}
+
+// enqueueHeartbeat adds message to the queue's one frameHeartbeats, and reports whether it had to create that.
+func (sender *sender) enqueueHeartbeat(message *wire.Message) (isNewFrame bool) {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	if sender.queuedBytes >= sender.maxQueuedBytes {
+		return false
+	}
+	index := sender.heartbeatIndex
+	if isNewFrame = index >= len(sender.queue) || sender.queue[index].kind != frameHeartbeats; isNewFrame {
+		index, sender.queue = len(sender.queue), append(sender.queue, frame{kind: frameHeartbeats})
+	}
+	sender.heartbeatIndex, sender.queue[index].heartbeats = index, append(sender.queue[index].heartbeats, message)
+	sender.queuedBytes += message.EstimateSize()
+	return isNewFrame
+}
+
+func (network *Network) recordSpreadLevel(nodeID uint64, level int) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if peer := network.peers[nodeID]; peer != nil {
+		peer.spreadLevel, peer.spreadEndTime = level, time.Now().Add(spreadLevelLifetime)
+	}
+}
+
+func (peer *peer) getSpreadLevel() int {
+	if peer == nil || peer.spreadLevel == 0 || time.Now().After(peer.spreadEndTime) {
+		return 0
+	}
+	return peer.spreadLevel
+}
+
+// GetSpreadLevel returns the level that nodeID has recently passed to [Network.SendPings], or zero.
+func (network *Network) GetSpreadLevel(nodeID uint64) int {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	return network.peers[nodeID].getSpreadLevel()
+}
+
+// GetHighestSpreadLevel returns the highest result of [Network.GetSpreadLevel] for any peer.
+func (network *Network) GetHighestSpreadLevel() (level int) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	for _, peer := range network.peers {
+		level = max(level, peer.getSpreadLevel())
+	}
+	return level
+}
+
+// hasFourthVersion reports whether every peer can read the frames of cluster version 4.
+func (network *Network) hasFourthVersion() bool {
+	return network.config.GetClusterVersion != nil && network.config.GetClusterVersion() >= clusterversion.Fourth
+}

@@ -122,3 +122,9 @@ by mistake sent both before and after each log write. The two settings were not 
 
 Twelve minutes into a long run, Pebble's compactions took 11% of the ledger's CPU, against 2% after one minute. The ledger went from 8.7 to 9.9 cores.
 Once, after nine minutes, 220 budget reads exceeded 2 s; we did not find the cause.
+
+## The pacer's end
+
+The pacer followed the machine's utilization, so it did nothing on the idle cores that a cheaper service leaves, and it delayed acknowledgements as well as requests.
+With [all leaders on one node](gathered-leaders.md), the router can batch the requests themselves, and the pacer is deleted. The disk's probes went with it: the log's own
+writes are the samples, and an empty write follows only an idle second, where there were five a second.

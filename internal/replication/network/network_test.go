@@ -164,6 +164,30 @@ func TestHeartbeatsOfAllGroupsAreOneMessageFromVersion4(t *testing.T) {
 	}
 }
 
+func TestSpreadLevelReachesThePeer(t *testing.T) {
+	config := startReceiver(t, nil, nil)
+	config.GetClusterVersion = func() uint32 { return 4 }
+	receiver := New(Config{NodeID: 2, DeploymentID: "test", AuthenticatePeer: func(*http.Request) (uint64, error) { return 1, nil },
+		ResolveAddress: func(uint64) (string, bool) { return "", false }, Logger: config.Logger})
+	server := httptest.NewServer(receiver)
+	defer server.Close()
+	defer receiver.Close()
+	config.ResolveAddress = func(uint64) (string, bool) { return server.Listener.Addr().String(), true }
+	sender := New(config)
+	defer sender.Close()
+	// A node knows only the peers that it has used.
+	sender.GetRoundTrip(2)
+	receiver.GetRoundTrip(1)
+	for deadline := time.Now().Add(time.Minute); receiver.GetSpreadLevel(1) != 2 || receiver.GetHighestSpreadLevel() != 2; {
+		if time.Now().After(deadline) {
+			t.Fatalf("the level of node 1 is %d, expected 2", receiver.GetSpreadLevel(1))
+		}
+		sender.SendPings(2)
+		sender.Flush()
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 func TestSendQueueIsBounded(t *testing.T) {
 	sender := newSender(&Config{}, 2, 1000)
 	for range 100 {

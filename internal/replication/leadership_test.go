@@ -209,10 +209,10 @@ func TestIdleLeaderWithAStalledQueryHandsOver(t *testing.T) {
 func TestSaturatedLeaderMovesToTheNextRanking(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, replication.Limits{})
-	for nodeID, node := range cluster.nodes {
+	for nodeID := uint64(1); nodeID <= 3; nodeID++ {
 		testutil.RequireNoError(t, cluster.getHost(nodeID).SetLeaderRankings(testGroup, []uint64{1, 2, 3}, []uint64{3, 2, 1}))
 		// All nodes are equally slow, so only the spread level can move the leader.
-		node.beforeApply.Store(new(func() { time.Sleep(800 * time.Millisecond) }))
+		cluster.nodes[nodeID].beforeApply.Store(new(func() { time.Sleep(800 * time.Millisecond) }))
 	}
 	cluster.waitUntil("the first node of the first ranking leads", func() bool { return cluster.waitForLeader() == 1 })
 	cluster.waitUntil("the first node of the second ranking leads", func() bool {

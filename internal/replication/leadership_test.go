@@ -211,9 +211,9 @@ func TestSaturatedLeaderMovesToTheNextRanking(t *testing.T) {
 	cluster := startCluster(t, 3, replication.Limits{})
 	for nodeID := uint64(1); nodeID <= 3; nodeID++ {
 		testutil.RequireNoError(t, cluster.getHost(nodeID).SetLeaderRankings(testGroup, []uint64{1, 2, 3}, []uint64{3, 2, 1}))
-		// All nodes are equally slow, so only the spread level can move the leader.
-		cluster.nodes[nodeID].beforeApply.Store(new(func() { time.Sleep(800 * time.Millisecond) }))
 	}
+	// These commands are too short for a handover of a slow leader, whose successor would be node 2.
+	cluster.nodes[1].beforeApply.Store(new(func() { time.Sleep(800 * time.Millisecond) }))
 	cluster.waitUntil("the first node of the first ranking leads", func() bool { return cluster.waitForLeader() == 1 })
 	cluster.waitUntil("the first node of the second ranking leads", func() bool {
 		cluster.propose("key=value")

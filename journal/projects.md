@@ -80,5 +80,9 @@ Each is one run with seed 1. Fewer than 150 run at once here because a quarter o
 The fault test creates each study twice at once, with timeouts that end calls midway, kills ledger nodes, and restores from the archive. Its
 checker replays the audit log with sums of its own, and compares them with the catalog and with the patients' balances.
 
-With seed 1, it passed 17 kills and the restore with 106 studies and 130 grants, of which 24 never got a study. There were 166 refusals and
-1,417 retries.
+Both runs passed, each with 17 kills and the restore:
+
+| Seed | Studies | Rounds | Grants that never got a study | Refusals | Retries |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 106 | 89 | 24 | 166 | 1,417 |
+| 2 | 280 | 1,548 | 32 | 218 | 1,265 |

@@ -15,6 +15,8 @@ const (
 	// leaders of five nodes on one about doubles its load, so the gap between the two prevents a cycle.
 	busyLoad, quietLoad = 0.8, 0.25
 	maxSpreadLevel      = 2
+	// minLevelDuration gives the leaders time to move, and the mean load time to fall, before the level rises further.
+	minLevelDuration = 8 * time.Second
 	// The delay doubles, from minGatherDelay, each time that the leaders spread again within maxGatherDelay.
 	minGatherDelay, maxGatherDelay = 10 * time.Second, 10 * time.Minute
 	// A node whose commands take saturatedCommandDuration lacks some resource, whatever its cores do.
@@ -25,8 +27,8 @@ const (
 type spreadController struct {
 	level    int
 	meanLoad float64
-	// quietDuration is how long meanLoad has been below quietLoad, and gatheredDuration how long level has been zero.
-	quietDuration, gatheredDuration, gatherDelay time.Duration
+	// quietDuration is how long meanLoad has been below quietLoad, and levelDuration how long level has been unchanged.
+	quietDuration, levelDuration, gatherDelay time.Duration
 }
 
 // addSample must be called every loadInterval, with the load from 0 to 1 since the last call, and the peers' highest level.
@@ -39,18 +41,17 @@ func (controller *spreadController) addSample(load float64, peerLevel int) {
 	} else if controller.quietDuration >= controller.gatherDelay {
 		level = 0
 	}
-	if controller.meanLoad >= busyLoad {
-		// Restarting from quietLoad gives the leaders time to move before the next level.
-		level, controller.meanLoad = min(level+1, maxSpreadLevel), quietLoad
+	if controller.meanLoad >= busyLoad && level == controller.level && (level == 0 || controller.levelDuration >= minLevelDuration) {
+		level = min(level+1, maxSpreadLevel)
 	}
 	if controller.level == 0 && level > 0 {
-		if controller.gatheredDuration >= maxGatherDelay {
+		if controller.levelDuration >= maxGatherDelay {
 			controller.gatherDelay = 0
 		}
 		controller.gatherDelay = min(max(2*controller.gatherDelay, minGatherDelay), maxGatherDelay)
 	}
-	if controller.level, controller.gatheredDuration = level, controller.gatheredDuration+loadInterval; level > 0 {
-		controller.gatheredDuration = 0
+	if controller.levelDuration += loadInterval; level != controller.level {
+		controller.level, controller.levelDuration = level, 0
 	}
 }
 

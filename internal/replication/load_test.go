@@ -36,6 +36,14 @@ func TestLoadThatOnlyGatheringCausesChangesTheLevelRarely(t *testing.T) {
 	}
 }
 
+func TestLevelWaitsForTheLeadersToMove(t *testing.T) {
+	controller := spreadController{meanLoad: 1}
+	// A leader hands over 3 s after its ranking has changed.
+	if countLevelChanges(&controller, 5*time.Second, 1, 1, 1); controller.level != 1 {
+		t.Errorf("level is %d after 5 s of saturation, expected 1", controller.level)
+	}
+}
+
 func TestOnlyALoadedNodeAdoptsItsPeersLevel(t *testing.T) {
 	for load, expectedLevel := range map[float64]int{0.1: 0, 0.5: 2} {
 		var controller spreadController

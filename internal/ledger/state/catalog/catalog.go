@@ -207,6 +207,7 @@ func (catalog *Catalog) changePolicySettings(policy *pomonav1.Policy, command *s
 	// This empties a pool that the command has removed.
 	catalog.advancePools(nil)
 	catalog.startQueuedGrants()
+	catalog.savePools()
 }
 
 func (catalog *Catalog) listPolicies() []byte {

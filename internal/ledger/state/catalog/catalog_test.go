@@ -82,6 +82,8 @@ func TestOpenRefusesAnUnknownFormat(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	f.Add(encodeCreation("name", 0.1, 100))
 	f.Add([]byte{0x0a, 0})
+	unknownReturn := &statev1.ProjectCommand{Operation: &statev1.ProjectCommand_ReturnGrant{ReturnGrant: &statev1.ReturnGrant{Id: 1}}}
+	f.Add(statestore.Marshal(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_Project{Project: unknownReturn}}))
 	f.Fuzz(func(t *testing.T, command []byte) {
 		store := statestore.MemoryStore{}
 		catalog := openCatalog(t, store)

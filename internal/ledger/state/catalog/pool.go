@@ -52,11 +52,11 @@ func (catalog *Catalog) computeAvailableUnits(timeUnixMs int64) []uint64 {
 	return availableUnits
 }
 
-// advancePools never moves the time back, so a slow clock unlocks nothing twice.
+// advancePools never moves the time back, so a slow clock unlocks nothing twice. Like the other changes of the pools, it is
+// stored by the savePools that ends its command.
 func (catalog *Catalog) advancePools(caller *statev1.Caller) {
 	timeUnixMs := caller.GetTimeUnixNs() / nsPerMs
 	catalog.pools.AvailableUnits, catalog.pools.TimeUnixMs = catalog.computeAvailableUnits(timeUnixMs), max(timeUnixMs, catalog.pools.TimeUnixMs)
-	catalog.savePools()
 }
 
 func (catalog *Catalog) describePools(timeUnixMs int64) (pools []*pomonav1.Pool) {
@@ -83,7 +83,6 @@ func (catalog *Catalog) takeFromPools(record *statev1.GrantRecord, units []uint6
 	remainingUnits := accounting.SubtractUnitLists(catalog.pools.AvailableUnits, units)
 	record.PooledUnits = accounting.AddUnitLists(record.PooledUnits, accounting.SubtractUnitLists(catalog.pools.AvailableUnits, remainingUnits))
 	catalog.pools.AvailableUnits = remainingUnits
-	catalog.savePools()
 }
 
 // returnToPools discards the units of a policy that no longer has a pool.

@@ -80,3 +80,30 @@ func TestLargeGrantStartsAlthoughSmallOnesTakeTheWholeRate(t *testing.T) {
 		t.Errorf("the large grant started after %d ms, expected just over %d", timeMs, minMs)
 	}
 }
+
+// FuzzApplyProjectCommand starts with a queued grant and an active one, so that a command can name them.
+func FuzzApplyProjectCommand(f *testing.F) {
+	request := &statev1.GrantRequest{Id: 1, Study: "b", Project: "heart", Owner: "researcher/alice", Units: []uint64{5, 5}}
+	for _, command := range []*statev1.ProjectCommand{
+		{Operation: &statev1.ProjectCommand_UpdateProject{UpdateProject: &statev1.ProjectSettings{Name: "researcher/alice", Share: 0.5}}},
+		{Operation: &statev1.ProjectCommand_RaiseGrant{RaiseGrant: request}},
+		{Operation: &statev1.ProjectCommand_AdoptGrant{AdoptGrant: request}},
+		{Operation: &statev1.ProjectCommand_ReturnGrant{ReturnGrant: &statev1.ReturnGrant{Id: 2, SpentUnits: []uint64{1}}}},
+	} {
+		f.Add(statestore.Marshal(command))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var command statev1.ProjectCommand
+		if proto.Unmarshal(encoded, &command) != nil {
+			return
+		}
+		catalog := newPacedCatalog(t)
+		catalog.requestAt(0, 1, 1000)
+		catalog.requestAt(10, 2, 1)
+		catalog.applyProjectCommand(&command)
+		catalog.Flush()
+		if reopened := testutil.Must(Open(catalog.store)); !proto.Equal(reopened.listProjects(20), catalog.listProjects(20)) {
+			t.Errorf("after command {%v}, the stored projects differ from those in memory", &command)
+		}
+	})
+}

@@ -59,6 +59,7 @@ func (catalog *Catalog) loadProjects() error {
 func IsPersonalProject(name string) bool { return strings.Contains(name, "/") }
 
 func (catalog *Catalog) applyProjectCommand(command *statev1.ProjectCommand) []byte {
+	earlierPools := proto.CloneOf(catalog.pools)
 	catalog.advancePools(command.Caller)
 	actor, result := command.Caller.GetActor(), &statev1.ProjectResult{}
 	var project *pomonav1.Project
@@ -78,14 +79,19 @@ func (catalog *Catalog) applyProjectCommand(command *statev1.ProjectCommand) []b
 	case *statev1.ProjectCommand_ReturnGrant:
 		grant, rejection = catalog.returnGrant(operation.ReturnGrant)
 	}
+	if rejection != nil {
+		catalog.pools = earlierPools
+		return statestore.Marshal(&statev1.CatalogResult{Error: rejection})
+	}
 	catalog.startQueuedGrants()
+	catalog.savePools()
 	if project != nil {
 		result.Projects = catalog.describeProjects(project)
 	}
 	if grant != nil {
 		result.Grants = []*pomonav1.Grant{grant}
 	}
-	return statestore.Marshal(&statev1.CatalogResult{Error: rejection, Project: result})
+	return statestore.Marshal(&statev1.CatalogResult{Project: result})
 }
 
 func (catalog *Catalog) createProject(settings *statev1.ProjectSettings, actor string) (*pomonav1.Project, *pomonav1.Error) {
@@ -219,7 +225,6 @@ func (catalog *Catalog) recordChange(change *pomonav1.ProjectChange) {
 	catalog.pools.ChangeNumber++
 	change.Number, change.TimeUnixMs = catalog.pools.ChangeNumber, catalog.pools.TimeUnixMs
 	catalog.store.Set(makeChangeKey(change.Number), statestore.Marshal(change))
-	catalog.savePools()
 }
 
 func makeChangeKey(number uint64) []byte {

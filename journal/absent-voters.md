@@ -86,4 +86,23 @@ In both cases `status`, the alert and the log name `pomona node excuse`.
 
 ## Evidence
 
-RESULTS
+**Spin** (`spec/recovery.pml`) finds no violation with three voters, three entries after the first, two terms and two lost disks, or with five voters, two entries, two terms and two lost disks, in
+each scenario. The largest search has 3.0 million states. Each of its 11 defects fails. With five voters only the last two can be absent: the first model let any be, and did not finish.
+
+**The simulation** passed 3,000 seeds each of random outages and of the stalls, at 80 ms of CPU a seed. The second checks that a group commits within 10 s, also with lost disks.
+Of 18 seeded defects, 13 fail in it, by seed 563 at the latest. The other five fail only a scripted test, so they rest on that and on the argument: an absent voter that confirms a read, accepts a
+handover or is a witness, one that is omitted despite an excuse, and a stop notice beside a boot record. An absent voter's vote was found only after the simulation began to check each election.
+
+**Real processes,** five nodes under a load of transactions, on a machine that other jobs kept busy. The time runs from the start of the restarted processes until both workers have committed three times, in one run each.
+
+| Restarted nodes | Default, 5 s after the others' SIGKILL | The same, with old disks | The same, with empty disks | Reboot, after 60 s of silence | Boot records, at once |
+| --- | --- | --- | --- | --- | --- |
+| One crashes, with two down | 2.4 s | 1.9 s | 2.0 s | 1.3 s | 2.2 s |
+| Two crash, with one down | 1.7 s | 3.3 s | 1.9 s | 1.4 s | 2.4 s |
+| Four stop cleanly, with one down | 3.2 s | 2.5 s | 2.6 s | 2.3 s | 2.6 s |
+| Four crash, with one down | 1.8 s | 2.2 s | 2.1 s | 2.5 s | 2.5 s |
+
+The last cell is stall 4, which waits without boot records. An earlier run, with eight clusters at once and a load average near 200, took 6.2 to 6.6 s with boot records and 3.4 to 4.6 s after reboots.
+
+In 16 more histories one or two disks were lost at once, after two other nodes had been made to miss the last commits. Once the missing nodes had returned, every balance equaled the acknowledged
+charges. With a recovery that awaits one reply fewer, that test found 221 of 474 charges.

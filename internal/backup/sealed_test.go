@@ -96,6 +96,8 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	tokens := makeTokens("patient", 200)
 	cluster.enrollTokens("standard", tokens)
 	cluster.chargeTransactions(tokens, 0, transactionCount)
+	// A merge searches the access log. Tokens 1 to 10 have equal charges, and no transaction has two of them.
+	expectedMergedUnits := cluster.mergeTokens(tokens[1], tokens[2]).CommittedUnits
 	cluster.saveOutput("audit.jsonl", "hospital-1", "audit", "export")
 	expected := cluster.readHistory(tokens[11])
 	if history := cluster.getRecoveredReport().History; history.DroppedCount > 0 || bytes.Count(expected.rareAccess, []byte("\n")) != 1+2 {
@@ -116,6 +118,10 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	cluster.checkHistory(expected)
 	_, err := cluster.hospital.CommitBudget(t.Context(), &pomonav1.CommitBudgetRequest{Key: "key-0"})
 	testutil.RequireErrorText(t, err, "has ended: committed, before the ledger's window of keys")
+	if units := cluster.mergeTokens(tokens[3], tokens[4]).CommittedUnits; units != expectedMergedUnits {
+		t.Errorf("a merge over dropped records has charged %d units, expected %d", units, expectedMergedUnits)
+	}
+	expected = cluster.readHistory(tokens[11])
 
 	segments := listHistoryObjects(second, "segment")
 	intact := testutil.Must(os.ReadFile(segments[0]))

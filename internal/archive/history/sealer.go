@@ -212,9 +212,10 @@ func (sealer *Sealer) dropRecords(ctx context.Context, state *statev1.HistoryPag
 			break
 		}
 		// Every object on the way to the segment must be intact in the same two locations.
-		object, content := roots[slices.IndexFunc(roots, isStored)], objectCopy{}
-		for ; object.Level > 0; content = (objectCopy{}) {
-			if content, err = store.readRequiredCopies(ctx, object); err != nil {
+		object := roots[slices.IndexFunc(roots, isStored)]
+		for object.Level > 0 {
+			content, err := store.readRequiredCopies(ctx, object)
+			if err != nil {
 				return hasDropped, err
 			}
 			index, err := decodeCopy(store.getID(object), content, decodeIndex)
@@ -226,7 +227,8 @@ func (sealer *Sealer) dropRecords(ctx context.Context, state *statev1.HistoryPag
 		if state.RecordCount-object.EndPosition < sealer.Window.RecordCount || object.EndTimeUnixMs > now.Add(-sealer.Window.MinAge).UnixMilli() {
 			break
 		}
-		if content, err = store.readRequiredCopies(ctx, object); err != nil {
+		content, err := store.readRequiredCopies(ctx, object)
+		if err != nil {
 			return hasDropped, err
 		}
 		readBack, err := decodeCopy(store.getID(object), content, decodeSegment)

@@ -130,7 +130,9 @@ func (run *job) measureLookups(ctx context.Context, age *Age) error {
 			return readStatement(hotPatient, func(statement *pomonav1.Statement) bool {
 				var roundCount uint64
 				for _, study := range statement.Studies {
-					roundCount += study.RoundCount
+					if roundCount += study.RoundCount; study.FirstTimeUnixMs == 0 || study.LatestTimeUnixMs < study.FirstTimeUnixMs {
+						return false
+					}
 				}
 				return statement.DirectTransactionUnits == run.hotUnits.Load() && roundCount == uint64(run.roundCount)
 			})

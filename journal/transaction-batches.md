@@ -77,7 +77,7 @@ topology, cut to 15 s and 300,000 patients; its CPU time includes the enrollment
 | Hot keys, 12 callers on 12 clients | Not run | 2,660/s |
 | Hot keys, 64 callers on 12 clients | Not run | 8,192/s |
 
-The cause of that p99 was not found, because no later run had a quiet host. A build was running on the same disk. The candidates are a wait
+The cause of that p99 was not found, because no later run had a quiet host. Other work used the same disk. The candidates are a wait
 for the archive, which has 175 ms to write before a decision group's share is spent, and admission: one dominant caller starts at the lowest limit of 64, and
 paced calls keep about that many in progress.
 

@@ -15,8 +15,9 @@ import (
 
 const (
 	// maxDigestCount keeps a command, with its prior spends, below 1 MB.
-	maxDigestCount      = 1 << 15
-	maxSerialTokenCount = 256
+	maxDigestCount = 1 << 15
+	// maxSerialTokenCount tokens take about a millisecond on one goroutine, and a small part of the token cache.
+	maxSerialTokenCount = 1 << 11
 	// maxResolvedDigestCount keeps a query, which holds its shard's read lock, below a millisecond.
 	maxResolvedDigestCount = 1 << 11
 )

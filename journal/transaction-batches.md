@@ -64,29 +64,36 @@ the reads would gain, and all would pay.
 
 ## Measurements
 
-All runs are single ones on a shared 32-core virtual machine, whose host took 30 to 67% of the CPU time for most of the work. Only the runs
-below had little of that. They preceded the shards' second tick and the changes to Raft's messages. The load is `transactions.json` on the production
-topology, cut to 15 s and 300,000 patients; its CPU time includes the enrollment, and in the second run a profiler.
+These are single runs on a shared 32-core virtual machine, in the few minutes in which its host took under 1% of the CPU time. "Before" is 90e21fa8.
+The loads are cut-down copies of `transactions.json` on the production topology: 300,000 patients, for 10 or 15 s. Their CPU time includes the enrollment.
+The changes were not timed apart from the gathering of leaders and the changes to Raft's messages, which the later columns include.
 
-| | Before | Leaders on one node, and these changes |
-| --- | --- | --- |
-| Ledger CPU for each transaction | 4.5 ms | 1.76 ms |
-| Its p99 | 51 ms | 642 ms, which **failed** the criterion |
-| Hot keys, 1 caller | 265/s | 363/s |
-| Hot keys, 12 callers on 2 clients | 987/s | 2,159/s |
-| Hot keys, 12 callers on 12 clients | Not run | 2,660/s |
-| Hot keys, 64 callers on 12 clients | Not run | 8,192/s |
+| Ledger CPU for each transaction; p99 | Before | Ticks of 5 ms | And shards at every second tick, with fewer Raft messages |
+| --- | --- | --- | --- |
+| 2,000 a second, of 1 to 40 patients | 4.5 ms; 51 ms | 1.76 ms; 642 ms, which **failed** | 1.25 ms; 69 ms |
+| 2,000 a second, of 1 to 8 patients, 90% exhausted | 3.0 ms; 45 ms | | 1.28 ms; 40 ms |
+| 500 a second, of 1 to 1,000 patients | 8.5 ms; 94 ms | | 5.0 ms; 42 ms |
+| The same, with the token cache for up to 2,048 tokens instead of 256 | | | 4.6 ms; 39 ms |
 
-The cause of that p99 was not found, because no later run had a quiet host. Other work used the same disk. The candidates are a wait
-for the archive, which has 175 ms to write before a decision group's share is spent, and admission: one dominant caller starts at the lowest limit of 64, and
-paced calls keep about that many in progress.
+The middle run had a profiler and other work on its disk, and the cause of its p99 was not found. With 40 small studies and the consortium's
+transactions, the p99 was 36 ms. The wait has a price: the median was 26 ms, and 11 ms in a second that the pacer mostly spent in a pause.
+
+| Hot keys, transactions a second | Before | After | PostgreSQL 15, early unlock |
+| --- | --- | --- | --- |
+| 12 callers on 12 clients | 2,202 | 2,859 | |
+| The same, after each of two runs of PostgreSQL | | 2,787 and 2,604 | 2,317 and 1,987 |
+| 12 callers on 2 clients, after the same runs | 987, on a busier machine | 1,889 and 1,737 | |
+| 1 caller | 265 | 363 | |
+
+**The goal of 1.5 times PostgreSQL is missed:** the ratios are 1.20 and 1.31, and 0.82 and 0.87 on two clients, whose queues send one batch at a time. A transaction's
+4.2 ms are three commits in sequence and two RPCs. Only escrow, with two commits, is likely to close that gap.
 
 A run with 700 transactions a second, in which the leader was killed, paused and cut off in turn, had no violation in 27,843 transactions.
 It was starved of CPU, and failed its latency criteria.
 
 ## What remains
 
-The profile of the 1.76 ms run had 1.44 ms for each transaction, and is flat:
+The profile of the middle run had 1.44 ms for each transaction, and is flat:
 
 | | ms |
 | --- | --- |

@@ -22,6 +22,9 @@ The choice needed almost no new rules. Version 2's sequence grants, its speculat
 still in the state machines, the Spin model and the simulation. The new step is a composition of two that the model had, so its state
 count did not change (1,783,857). A new defect, a second try that admits after its key is bound, fails.
 
+The simulation runs the production batcher, and catches three seeded defects in it and in the opening. It missed one of them, an opening
+that ignores its grant's expiry, until it got a fault that delays just that command.
+
 Every irregular case has one way out: the command only opens the transaction, and the four-step protocol continues under the number
 that the key is then bound to. So the fast path has no recovery logic of its own.
 

@@ -198,7 +198,7 @@ func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 		report/confirmed_false_attached_false report/confirmed_false_attached_true
 		report/confirmed_true_attached_false report/confirmed_true_attached_true
 		reserve/other_try_refused reserve/other_try_superseded version/entered
-		reserve/batch_shared_true open/granted_with_admit_true open/granted_with_admit_false open/granted_try_aborted`)
+		reserve/batch_shared_true open/granted_with_admit_true open/granted_with_admit_false open/granted_try_aborted client_fault/late_opening`)
 }
 
 func TestMergesKeepOneAllowanceUnderFaults(t *testing.T) {

@@ -6,9 +6,11 @@ import (
 	"iter"
 	"time"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -155,5 +157,12 @@ func (process *process) startCall(call *router.Call, done func()) {
 	}
 	process.run.Schedule(timeout, func() { finish(nil, context.DeadlineExceeded) })
 	request := statestore.Marshal(call.Request)
-	process.runStep(func() { process.sendRequest(send, groupID, request, finish) })
+	sendRequest := func() { process.sendRequest(send, groupID, request, finish) }
+	if command, _ := call.Request.(*statev1.DecisionCommand); command.GetOpenTransaction().GetGranted() != nil &&
+		process.drawClientFault("late_opening", 4) {
+		// An ordinary stall is too short for the opening to race with the expiry of its sequence grant.
+		process.run.Schedule(process.run.DrawDuration(0, 3*decision.GrantDurationMs*time.Millisecond/2), sendRequest)
+		return
+	}
+	process.runStep(sendRequest)
 }

@@ -36,7 +36,7 @@ A command costs no further message or sync. The leader looks at the nodes' round
 
 **When to record.** An absence costs availability (proof 2), so the delay depends on what is known:
 
-- A process that has ended is recorded after about a second. Its successor needs a quorum of the others to recover, and that quorum can readmit it, so nothing is lost against version 3.
+- A process that has ended is recorded after about a second (0.6 s for a killed follower of an idle cluster). Its successor needs a quorum of the others to recover, and that quorum can readmit it, so nothing is lost against version 3.
 - A silent node may only be cut off, and would be useful at once if the partition moved. It is recorded after 30 s. So is one that left a stop notice, or any node if the leader keeps boot records.
 - Every other present voter must fail to reach it too. The first design let the leader decide alone. With the link between two sites cut, it would have barred the far site, which
   the third still reaches, and the loss of the leader's site would then have stopped a group that version 3 keeps running.

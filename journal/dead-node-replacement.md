@@ -32,5 +32,7 @@ An excuse used to end with a restart of the nodes, which also undid a mistaken o
 
 ## Tests
 
+On an idle development cluster with the default delay, the standby joined 306 s after a SIGKILL, and the dead node was drained a second later.
+
 `TestDeadNodeIsReplacedUnattended` kills a real process under load, with a standby and with a spare node. `TestReplacementEndsAndNeverConcentratesAGroupInOneZone` draws clusters, zones, standbys and a second death during the replacement.
 `TestExcuseLostNodeAfterPowerLoss` gives the excuse to one node, restarts it, and lets the other learn it.

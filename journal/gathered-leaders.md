@@ -20,6 +20,7 @@ Load selects one of three rankings. Each node publishes a spread level with its 
 | One bit, "busy", for each node | The busy node's groups would leave the leader zone although it has another node. |
 | The machine's utilization as the load | Spreading needs more CPU time, so it makes a machine that other processes saturate worse. |
 | Gather again below a fifth of the busy load, which excludes a cycle for five nodes | By our estimate the consortium's spread load is about that, so one import would have left the leaders spread for good. The threshold is 25%, and a doubling delay bounds a cycle. |
+| Raise the level whenever the mean load is high | In a test, level 2 followed level 1 after 2.5 s, before any leader had moved. A level now lasts at least 8 s. |
 | Gather during a rolling upgrade | A node of version 3 hands each group to its first voter, so leadership would move back and forth. Rankings start at cluster version 4. |
 
 ## What is not measured

@@ -37,7 +37,7 @@ type Window struct {
 	MinAge      time.Duration
 }
 
-// Sealer moves one decision group's history to the archive. It keeps no state: each step starts from the group's, and
+// Sealer moves one decision group's history to the archive. Each step starts from the group's state, and
 // ends with a command. So it can stop at any time, and two sealers of one group cannot harm each other.
 type Sealer struct {
 	// Query may read any replica.
@@ -46,6 +46,9 @@ type Sealer struct {
 	// OpenStore returns the locations in which a write counts now, and the number of all of the archive's locations.
 	OpenStore func(context.Context) (store Store, locationCount int)
 	Window    Window
+
+	// oldest is the segment that was last found to be in the window. It saves reading its indexes at every step.
+	oldest *statev1.HistoryObject
 }
 
 // getSegmentRecordCount keeps the unsealed records within half of the window, so that they never delay a drop.
@@ -202,9 +205,13 @@ func (sealer *Sealer) dropRecords(ctx context.Context, state *statev1.HistoryPag
 	isStored := func(object *statev1.HistoryObject) bool {
 		return object.EndPosition > dropped.EndPosition || object.EndSequence > dropped.EndSequence
 	}
+	isInWindow := func(object *statev1.HistoryObject) bool {
+		return state.RecordCount-object.EndPosition < sealer.Window.RecordCount || object.EndTimeUnixMs > now.Add(-sealer.Window.MinAge).UnixMilli()
+	}
 	for range fanOut {
 		roots := state.Sealed.GetRoots()
-		if !slices.ContainsFunc(roots, isStored) || state.RecordCount-dropped.EndPosition < sealer.Window.RecordCount+sealer.getSegmentRecordCount() {
+		if !slices.ContainsFunc(roots, isStored) || sealer.oldest != nil && isStored(sealer.oldest) && isInWindow(sealer.oldest) ||
+			state.RecordCount-dropped.EndPosition < sealer.Window.RecordCount+sealer.getSegmentRecordCount() {
 			break
 		}
 		store, locationCount := sealer.OpenStore(ctx)
@@ -224,7 +231,7 @@ func (sealer *Sealer) dropRecords(ctx context.Context, state *statev1.HistoryPag
 			}
 			object = index.Children[slices.IndexFunc(index.Children, isStored)]
 		}
-		if state.RecordCount-object.EndPosition < sealer.Window.RecordCount || object.EndTimeUnixMs > now.Add(-sealer.Window.MinAge).UnixMilli() {
+		if sealer.oldest = object; isInWindow(object) {
 			break
 		}
 		content, err := store.readRequiredCopies(ctx, object)

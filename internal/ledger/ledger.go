@@ -169,6 +169,7 @@ func runNode(
 	running.Go(func() { controller.FollowBacklog(backgroundCtx, host) })
 	archives := archiver.New(configuration, archiveKey, host, placements, logger)
 	monitoring.Register(ctx, archives)
+	running.Go(func() { archives.SampleDisk(backgroundCtx, configuration.Server.DataDirectory) })
 	groups := router.New(backgroundCtx, router.Options{
 		Host:       host,
 		Archiver:   archives,

@@ -170,7 +170,6 @@ func (archiver *Archiver) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { archiver.runMaintenance(ctx) })
 	running.Go(func() { archiver.repairReadDamage(ctx) })
-	running.Go(func() { archiver.history.disk.sampleDirectory(ctx, archiver.configuration.Server.DataDirectory) })
 	archiver.writeSegments(ctx)
 	running.Wait()
 }

@@ -26,11 +26,12 @@ type diskTrend struct {
 	usedBytes []uint64
 }
 
-func (trend *diskTrend) sampleDirectory(ctx context.Context, directory string) {
+// SampleDisk measures the node's data directory for its status, until ctx ends.
+func (archiver *Archiver) SampleDisk(ctx context.Context, directory string) {
 	for pause := time.Duration(0); sleep(ctx, pause, nil); pause = diskSampleInterval {
 		var fileSystem syscall.Statfs_t
 		if syscall.Statfs(directory, &fileSystem) == nil {
-			trend.addSample(MeasureDirectory(directory), fileSystem.Bavail*uint64(fileSystem.Bsize))
+			archiver.history.disk.addSample(MeasureDirectory(directory), fileSystem.Bavail*uint64(fileSystem.Bsize))
 		}
 	}
 }

@@ -64,8 +64,8 @@ func (app *application) newNodeAddCommand() *cobra.Command {
 	return app.completeUpdateCommand(&cobra.Command{
 		Use:   "add ID=HOST:PORT[@ZONE]...",
 		Short: "Give running nodes their share of the replicas",
-		Long: `Give running nodes their share of the replicas and leaders. It waits only for the replicas. A leader
-hands over a few seconds later, unless the new replica lags or its node is much slower.
+		Long: `Give running nodes their share of the replicas, and wait for them to move. Groups that have the same
+replicas share one leader, so a new node may lead none until that leader is saturated.
 
 Start each with 'pomona ledger run' first, and do not run 'pomona ledger init' on it.
 A drained node becomes active again. Without @ZONE, a known node keeps its zone. A new node needs

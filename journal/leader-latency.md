@@ -22,6 +22,9 @@ finished, and then starts the next sample. Followers do the same, so a delay tha
 - **A sample counts from 2 s, not 200 ms.** A healthy large command takes about 200 ms, and a follower's part of it far less.
 - **The measure alone was not enough.** Raft transfers leadership only once the successor has the whole log, which is what a slow link cannot deliver. After 500 ms the leader
   tells a successor that has every committed entry to campaign anyway. The uncommitted entries are then lost, and their callers retry.
+- **Our first version repeated an [earlier mistake](bugs/slow-bulk-link-keeps-leader.md).** A leader cannot tell its own slow links from a slow network, so each successor would have abandoned the same
+  command. The successor of a slow leader now never abandons one. On a slow network, a command of over 3 s is thus repeated once each time that the preferred node has returned.
+  While one of three voters reports such a latency, the next leader hands over only if it is three times slower than that.
 - **A follower cannot measure how it would send.** The preferred node would take its groups back after 3 s and stall them again. So it reports the latency at which it left
   for 10 s, doubling up to 320 s. A node whose link stays slow thus still delays a large command by about 3 s, once in each such period.
 

@@ -15,4 +15,6 @@ for five minutes, so that it did not take the group back. The holds ended after 
 The second takes only a large model on slow links, so the change was undone. Followers send each other no entries, so a leader observes the same whether its own
 links are slow or all are. Telling them apart needs a measurement of throughput between followers, which was not tried.
 
-**Test.** `TestLeaderWithALowThroughputHandsOver` is the expected failure.
+**Fix.** Version 4 tries another leader, but [only once](../leader-latency.md#one-measure).
+
+**Test.** `TestLeaderWithALowThroughputHandsOver` and `TestSuccessorOfASlowLeaderAbandonsNoCommand`.

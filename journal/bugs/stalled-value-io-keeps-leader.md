@@ -11,4 +11,4 @@ A second tester made leadership move between similarly slow nodes, because a fol
 
 **Cost.** A leader also hands over if one query blocks its state machine for that long. Shorter delays of `values.dat` alone slow the group without a handover.
 
-**Test.** `TestLeaderHandsOverIfOneTaskStalls` and `TestFollowerReportsAStallJustBelowTheLeadersThreshold`.
+**Test.** `TestLeaderIsJudgedByItsCommandsWhateverDelaysThem` and `TestFollowerReportsAStallJustBelowTheLeadersThreshold`.

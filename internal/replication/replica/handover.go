@@ -52,6 +52,9 @@ type handoverState struct {
 	penalty             latencyPenalty
 	// slowHandoverTick is when this leader last began to hand over because it was slow, or zero.
 	slowHandoverTick int64
+	// followsSlowLeader is set if a voter reported a slow sample just after termStartTick, as a slow predecessor does.
+	termStartTick     int64
+	followsSlowLeader bool
 	// roundTrip is the round trip to the nearest quorum.
 	roundTrip time.Duration
 	// peakLatencies maps a node ID to the decaying maximum of the latencies that it reported to this leader.
@@ -157,7 +160,12 @@ func (replica *Replica) startHandover(nodeID uint64) {
 
 // forceHandover makes the successor campaign although it lacks uncommitted entries. Raft would first send it those, which is
 // what a slow leader cannot do. The successor wins unless a majority has one of them, and their proposals then fail.
+//
+// The successor of a slow leader never does this. If all links are slow, each leader would otherwise abandon the same command.
 func (replica *Replica) forceHandover() {
+	if replica.handover.followsSlowLeader {
+		return
+	}
 	status := replica.node.Status()
 	if successorID := status.LeadTransferee; successorID != 0 && status.Progress[successorID].Match >= replica.hardState.CommitIndex {
 		replica.send(successorID, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: new(replica.hardState.Term)})
@@ -171,7 +179,7 @@ func (replica *Replica) resetHandover() {
 	state := &replica.handover
 	state.resetTickCounts()
 	state.peakLatencies, state.slowHandoverTick = map[uint64]time.Duration{}, 0
-	state.sample = commandSample{startTick: replica.tickCount}
+	state.sample, state.termStartTick, state.followsSlowLeader = commandSample{startTick: replica.tickCount}, replica.tickCount, false
 	state.olderCommitIndex, state.newerCommitIndex = replica.hardState.CommitIndex, replica.hardState.CommitIndex
 }
 
@@ -218,6 +226,9 @@ func (replica *Replica) updatePeakLatencies() {
 	for _, nodeID := range replica.getAppliedMembership().Voters {
 		if nodeID != replica.nodeID && replica.isActive(nodeID) {
 			peaks[nodeID] = max(replica.getPeer(nodeID).latency, peaks[nodeID]-peaks[nodeID]/time.Duration(peakDecayTicks))
+			if peaks[nodeID] >= minSlowSample && replica.tickCount < replica.handover.termStartTick+2*ticksPerSecond {
+				replica.handover.followsSlowLeader = true
+			}
 		}
 	}
 }

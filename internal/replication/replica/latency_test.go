@@ -30,6 +30,17 @@ func TestLeaderWithALowThroughputHandsOver(t *testing.T) {
 	t.Errorf("no successor was told to campaign within 4 s, with counters %+v", group.counters)
 }
 
+func TestSuccessorOfASlowLeaderAbandonsNoCommand(t *testing.T) {
+	group, runTicks := newScriptedLeader(t)
+	runMeasuredTicks(group, runTicks, ticksPerSecond, minSlowSample)
+	group.Propose(nil, func(Outcome) {})
+	for range 60 * ticksPerSecond {
+		if runMeasuredTicks(group, runTicks, 1, 0); len(group.listSent(2, raftpb.MsgTimeoutNow)) > 0 {
+			t.Fatal("a follower that lacks the command was told to campaign")
+		}
+	}
+}
+
 func TestLeaderIsJudgedByItsCommandsWhateverDelaysThem(t *testing.T) {
 	proposeCommand := func(group *scriptedGroup) { group.Propose(nil, func(Outcome) {}) }
 	for name, testCase := range map[string]struct {

@@ -91,6 +91,12 @@ transactions, the p99 was 36 ms. The wait has a price: the median was 26 ms, and
 **The goal of 1.5 times PostgreSQL is missed:** the ratios are 1.20 and 1.31, and 0.82 and 0.87 on two clients, whose queues send one batch at a time. A transaction's
 4.2 ms are three commits in sequence and two RPCs. Only escrow, with two commits, is likely to close that gap.
 
+On three sites with a round trip of 40 ms and no faults, 2,000 transactions a second had a median of 150 ms and a p99 of 187 ms.
+
+`overload --job transactions` could not be judged: the host took a third of the CPU time or more. With steps of 10 s it passed twice, at a goodput under
+overload of 93 to 128 and 206 to 214 a second. The earlier commit, beside it, had 184 to 213 and 230 to 252. With steps of 15 s it **failed** for goodput, as did `reads`.
+So a ledger that shares one core may have lost throughput. One guess is that the node with all leaders gets only a third of that core.
+
 A run with 700 transactions a second, in which the leader was killed, paused and cut off in turn, had no violation in 27,843 transactions.
 It was starved of CPU, and failed its latency criteria.
 

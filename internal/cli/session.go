@@ -20,8 +20,9 @@ import (
 // session is a user's connection to the ledger, for the duration of one command.
 type session struct {
 	*client.Ledger
-	principal identity.Principal
-	manifest  *identity.Manifest
+	principal       identity.Principal
+	manifest        *identity.Manifest
+	ledgerAddresses []string
 }
 
 // manifestFetchTimeout is short, because the command's own call reports an unreachable ledger. A test raises it.
@@ -42,7 +43,7 @@ func (app *application) openSession(ctx context.Context) (*session, error) {
 		return nil, err
 	}
 	updateManifest(ctx, loaded, ledger)
-	return &session{ledger, loaded.Identity.GetPrincipal(), loaded.Identity.GetManifest()}, nil
+	return &session{ledger, loaded.Identity.GetPrincipal(), loaded.Identity.GetManifest(), clientConfig.LedgerAddresses}, nil
 }
 
 // updateManifest adopts the ledger's manifest, if the ledger answers within manifestFetchTimeout.

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,7 +9,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
-	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
 const (
@@ -72,14 +70,9 @@ func countLeaderlessGroups(report *health.Report, kind string) (groupCount int) 
 func (collector *collector) scanAllowance(
 	ctx context.Context, histories []*history, report *health.Report,
 ) allowanceScan {
-	listCtx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	listed, err := collector.ledger.ListPolicies(listCtx, &pomonav1.ListPoliciesRequest{})
-	if err != nil {
-		return allowanceScan{warning: fmt.Sprintf("Policies are unavailable: %v", err)}
-	}
+	policies := collector.catalog.policies
 	thresholdUnits := make([]uint64, budget.MaxPolicyCount)
-	for _, policy := range listed.GetPolicies() {
+	for _, policy := range policies {
 		thresholdUnits[uint8(policy.GetId())] = findExhaustionThreshold(histories, policy)
 	}
 	var shards []uint32
@@ -92,7 +85,7 @@ func (collector *collector) scanAllowance(
 		}
 	}
 	totalsByPolicy, errs := collector.sumHistograms(ctx, shards, thresholdUnits, "")
-	scan := allowanceScan{time: time.Now(), policies: []policyAllowance{}, policyCount: len(listed.GetPolicies())}
+	scan := allowanceScan{time: time.Now(), policies: []policyAllowance{}, policyCount: len(policies)}
 	scan.leaderlessShardCount = shardCount - len(shards)
 	if missingCount := scan.leaderlessShardCount + len(errs); missingCount > 0 {
 		scan.warning = fmt.Sprintf("Remaining allowance omits the patients of %d of %d shards, which did not answer.",
@@ -100,7 +93,7 @@ func (collector *collector) scanAllowance(
 	} else if len(totalsByPolicy) > 1 {
 		collector.updateCohorts(ctx, shards, histories)
 	}
-	for _, policy := range listed.GetPolicies() {
+	for _, policy := range policies {
 		if total := totalsByPolicy[policy.GetId()]; total.PatientCount > 0 {
 			total.Name, total.Epsilon = policy.GetName(), policy.GetEpsilon()
 			lowBalanceCount := sumCounts(total.Histogram[:nearlyExhaustedBinCount])
@@ -164,7 +157,7 @@ func (history *history) computeActivityRank(policy *pomonav1.Policy) int {
 	rank := 4
 	if history.isCharging(policy) {
 		rank = 0
-	} else if history.isRunning() || history.study.GetState() == pomonav1.StudyState_STUDY_STATE_PAUSED {
+	} else if !history.hasEnded() {
 		rank = 2
 	}
 	if history.study.GetLatestVersion() == 0 {
@@ -183,16 +176,4 @@ func (history *history) getReservedCost(policy *pomonav1.Policy) uint64 {
 		history.reservedCostsByOrder[policy.GetOrder()] = costUnits
 	}
 	return costUnits
-}
-
-// isCharging reports whether the study is running, and its max_allowance_share allows another round under policy.
-func (history *history) isCharging(policy *pomonav1.Policy) bool {
-	var spentUnits uint64
-	if spentByPolicy := history.study.GetSpentUnits(); int(policy.GetId()) < len(spentByPolicy) {
-		spentUnits = spentByPolicy[policy.GetId()]
-	}
-	// A ledger that is not upgraded yet reports no ceiling.
-	share := cmp.Or(history.spec.ComputeAllowedShare(policy, history.study), history.spec.GetMaxAllowanceShare())
-	limitUnits := accounting.ComputeShareUnits(policy.GetCapacityUnits(), share)
-	return history.isRunning() && spentUnits <= limitUnits && history.getReservedCost(policy) <= limitUnits-spentUnits
 }

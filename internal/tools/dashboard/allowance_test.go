@@ -22,7 +22,9 @@ import (
 const (
 	// A round reserves at the first multiplier, and is charged a quarter of that cost at the second.
 	reservedNoiseMultiplier, chargedNoiseMultiplier = 20, 40
-	studyPeriod                                     = time.Minute
+	// lifetimeRoundCount rounds exceed a patient's allowance.
+	lifetimeRoundCount = 1_000_000
+	studyPeriod        = time.Minute
 )
 
 // ledgerFixture acts as the operator and the aggregator of one study on a real ledger.
@@ -34,6 +36,7 @@ type ledgerFixture struct {
 	patientCount      int
 	// roundCount is that of the next study.
 	roundCount uint64
+	cluster    *ledgertest.Cluster
 }
 
 func startLedgerFixture(t *testing.T) *ledgerFixture {
@@ -41,7 +44,7 @@ func startLedgerFixture(t *testing.T) *ledgerFixture {
 	model := testutil.Must(client.NewModel([]client.Tensor{{Name: "weights", Shape: []int{4}}}))
 	return &ledgerFixture{
 		t: t, admin: cluster.NewClient("operator/admin"), aggregator: cluster.NewClient("aggregator/first"),
-		address: cluster.Addresses[0], weights: model.EncodeSafetensors(), roundCount: 10,
+		address: cluster.Addresses[0], weights: model.EncodeSafetensors(), roundCount: lifetimeRoundCount, cluster: cluster,
 	}
 }
 
@@ -53,7 +56,7 @@ func (fixture *ledgerFixture) collectSnapshot() *snapshot {
 
 func (fixture *ledgerFixture) createPolicy(name string) *pomonav1.Policy {
 	return testutil.Must(fixture.admin.CreatePolicy(fixture.t.Context(), &pomonav1.CreatePolicyRequest{
-		Name: name, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8,
+		Name: name, Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8, MaxAllowanceShare: 1,
 	})).Policy
 }
 
@@ -77,7 +80,7 @@ func (fixture *ledgerFixture) createNamedStudy(name string, noiseMultiplier floa
 	spec := &pomonav1.StudySpec{
 		Name: name, Tensors: []*pomonav1.TensorSpec{{Name: "weights", Shape: []uint64{4}}},
 		InitialWeightsSha256: hash[:], RoundCount: fixture.roundCount, ClipNorm: 1, NoiseMultiplier: noiseMultiplier,
-		MaxCohortSize: 1000, ClientCount: 10, Period: durationpb.New(studyPeriod),
+		MaxCohortSize: 1000, MaxAllowanceShare: 1, ClientCount: 10, Period: durationpb.New(studyPeriod),
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 0.1},
 	}
 	request := &pomonav1.CreateStudyRequest{InitialWeights: fixture.weights, Spec: spec, AllowNoisyRounds: name != "heart"}
@@ -186,7 +189,7 @@ func TestEndedStudiesWithReleasesChangeNoCountOrForecast(t *testing.T) {
 		&pomonav1.SetStudyStateRequest{Study: "stopped", State: pomonav1.StudyState_STUDY_STATE_STOPPED}))
 	checkEqual(t, "forecast without a running study", fixture.collectSnapshot().Allowance[0].Forecast, []forecastRow{})
 
-	fixture.roundCount = 10
+	fixture.roundCount = lifetimeRoundCount
 	fixture.createNamedStudy("unapproved", 2*reservedNoiseMultiplier)
 	fixture.createStudy()
 	outcome := fixture.runRound(indexes)
@@ -195,7 +198,7 @@ func TestEndedStudiesWithReleasesChangeNoCountOrForecast(t *testing.T) {
 	token := makeToken(60)
 	median := testutil.Must(fixture.admin.GetBudget(t.Context(), &pomonav1.GetBudgetRequest{Token: token[:]}))
 	expectedSeconds := float64(median.RemainingUnits) / float64(outcome.CostUnits[0]) * studyPeriod.Seconds()
-	if seconds := total.Forecast[1].AverageSeconds; seconds > expectedSeconds || seconds < 0.98*expectedSeconds {
+	if seconds := *total.Forecast[1].AverageSeconds; seconds > expectedSeconds || seconds < 0.98*expectedSeconds {
 		t.Errorf("forecast is %g s, expected 98 to 100%% of %g s", seconds, expectedSeconds)
 	}
 }
@@ -214,7 +217,7 @@ func TestForecastUsesEachPolicysOwnCharges(t *testing.T) {
 	allowance := fixture.collectSnapshot().Allowance
 	for index, expectedSeconds := range []float64{lifetimeSeconds, 20 * lifetimeSeconds} {
 		// The forecast rounds a balance down by up to 1%, and keeps back one reservation.
-		seconds := allowance[index].Forecast[1].AverageSeconds
+		seconds := *allowance[index].Forecast[1].AverageSeconds
 		if seconds > expectedSeconds || seconds < 0.98*expectedSeconds {
 			t.Errorf("policy %d: forecast is %g s, expected 98 to 100%% of %g s", index, seconds, expectedSeconds)
 		}

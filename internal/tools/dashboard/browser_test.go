@@ -34,7 +34,7 @@ func startBrowser(t *testing.T) *rod.Browser {
 func TestPageInBrowser(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)
-	ledger := &fakeLedger{text: hostileText, studyCount: 150}
+	ledger := &fakeLedger{text: hostileText, studyCount: 150, endedCount: 1000, queuedCount: 2}
 	server, stopServer := startServer(t, ledger, operator)
 	origin, _, _ := strings.Cut(server.GetURL(), "#")
 	page := browser.MustPage()
@@ -46,7 +46,7 @@ func TestPageInBrowser(t *testing.T) {
 		problems = append(problems, text)
 	}
 	go page.EachEvent(func(event *proto.NetworkRequestWillBeSent) {
-		if !strings.HasPrefix(event.Request.URL, origin) || strings.Contains(event.Request.URL, "injected") {
+		if !strings.HasPrefix(event.Request.URL, origin) || strings.Contains(event.Request.URL, "/injected") {
 			addProblem("request for " + event.Request.URL)
 		}
 	}, func(event *proto.RuntimeExceptionThrown) {
@@ -69,12 +69,17 @@ func TestPageInBrowser(t *testing.T) {
 	checkEqual(t, "URL", page.MustInfo().URL, origin)
 	checkEqual(t, "study, refusal and bar counts",
 		[]int{countElements("#studies tbody tr"), countElements("#refusals tbody tr"), countElements("#allowance rect")},
-		[]int{150, 150, 50})
+		[]int{300, 150, 50})
 	for selector, expected := range map[string]string{
 		"#studies td": hostileText + "-000", "#studies td:nth-child(2)": hostileText, "#studies .badge": "upload", "#refusals bdi": hostileText,
 		"#policy option": hostileText, "#servers td:nth-child(3) span": hostileText,
 		"#servers .role": "ledger in " + hostileText + ", leads 2 of 2", "#studies td:nth-child(4)": "70 of 1,000",
-		"#groups td:nth-child(3)": "1" + "2 · lag 7" + "3 down", "#allowance .good": "14,000,000 patients", "#allowance td:nth-child(3)": "45 days", "#overhead .active": "● 99th percentile 80 ms", "#readiness": "Ready",
+		"#groups td:nth-child(3)": "1" + "2 · lag 7" + "3 down", "#allowance .good": "14,000,000 patients", "#allowance td:nth-child(3)": "not reached",
+		"#studies td:nth-child(5)": "0.000007", "#studies td:nth-child(6)": "0.0001", "#studies .empty": "852 more. Narrow the filter to see them.",
+		"#projects tbody tr": hostileText + hostileText + "152" + "0.00105" + "0.0142" + "0.1",
+		"#queue tbody tr":    hostileText + "-1150" + hostileText + "1" + "0.0001" + "in 3 hours",
+		"#allowance .empty":  "The open studies' grants can still charge one patient 0.0142 of an allowance. Up to 280,000 patients have less left.",
+		"#overhead .active":  "● 99th percentile 80 ms", "#readiness": "Ready",
 	} {
 		checkEqual(t, selector, getText(selector), expected)
 	}
@@ -87,6 +92,18 @@ func TestPageInBrowser(t *testing.T) {
 	}
 
 	page.MustElement("#filter").MustInput("-14")
+	page.MustEval(`() => document.querySelector("#studies a").click()`)
+	page.MustElement("#attempts td")
+	checkEqual(t, "the study's page", []string{
+		getText("#study-heading h2"), getText("#study-heading bdi"), getText("#metrics figcaption"),
+		getText("#metrics figure:nth-child(2) figcaption"), getText("#attempts tr:nth-child(2) bdi"),
+	}, []string{hostileText + "-140", hostileText, "Loss 0.1 [0.05, 0.15]", "Calibration 1 [0.5, ∞]", hostileText})
+	checkEqual(t, "points of the loss", countElements("#metrics figure:first-child circle"), 10)
+	checkEqual(t, "injected elements on the study's page", countElements("main img, main script"), 0)
+	otherTab := browser.MustPage(page.MustInfo().URL)
+	otherTab.MustElement("#attempts td")
+	otherTab.MustClose()
+	page.MustActivate().MustNavigateBack().MustElement("#studies:not([hidden])")
 	checkEqual(t, "filtered rows", countElements("#studies tbody tr"), 10)
 	ledger.isShardDown.Store(true)
 	page.MustElementR("#warnings p", "shard 1 has no leader")
@@ -106,7 +123,7 @@ func TestPageInBrowser(t *testing.T) {
 func TestPageFitsNarrowScreensAndDetectsAHang(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)
-	ledger := &fakeLedger{text: "heart", studyCount: 20}
+	ledger := &fakeLedger{text: "heart", studyCount: 20, queuedCount: 1}
 	ledger.hasAggregator.Store(true)
 	server, _ := startServer(t, ledger, operator)
 	page := browser.MustPage(server.GetURL())

@@ -3,7 +3,6 @@ package dashboard
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,10 +17,12 @@ const (
 	snapshotLifetime = time.Second
 	// statusTimeout bounds the first step. It exceeds the ledger's own timeouts on servers that do not answer.
 	statusTimeout = 6 * time.Second
-	// stepTimeout bounds each of a snapshot's later steps: attempts, policies, histograms and cohorts.
+	// stepTimeout bounds each of a snapshot's later steps: attempts, the catalog, histograms and cohorts.
 	stepTimeout = 3 * time.Second
 	// maxParallelCallCount bounds the calls of one step.
 	maxParallelCallCount = 16
+	// maxEndedFetchCount bounds the ended studies whose attempts one snapshot reads. Each is read once.
+	maxEndedFetchCount = 100
 )
 
 // snapshot is everything on the page. A section is nil if the viewer may not see it, or if it failed.
@@ -33,6 +34,10 @@ type snapshot struct {
 	// Warnings name the failed servers, and what could not be read.
 	Warnings  []string          `json:"warnings"`
 	Health    *health.Report    `json:"health"`
+	Servers   []serverRow       `json:"servers"`
+	Policies  []policyRow       `json:"policies"`
+	Projects  []projectRow      `json:"projects"`
+	Queue     []queueRow        `json:"queue"`
 	Studies   []studyRow        `json:"studies"`
 	Refusals  []refusalRow      `json:"refusals"`
 	Overhead  *overhead         `json:"overhead"`
@@ -40,17 +45,33 @@ type snapshot struct {
 	// AllowanceTimeUnixMs is when Allowance was read.
 	AllowanceTimeUnixMs int64     `json:"allowance_time_unix_ms,omitempty"`
 	NextStep            *nextStep `json:"next_step"`
+	// IsSpendBound is true if the ledger hides the studies' spend from the viewer. Each spent share is then an upper bound.
+	IsSpendBound bool `json:"is_spend_bound"`
+	// Study is set only in the snapshot of one study's page.
+	Study *studyPage `json:"study,omitempty"`
+
+	// roundProblems are those of Problems that prevent rounds.
+	roundProblems []string
+	// hasAllStudies is true if every decision group has listed its studies.
+	hasAllStudies bool
 }
 
 type studyRow struct {
-	Name              string `json:"name"`
-	Owner             string `json:"owner"`
-	Stage             string `json:"stage"`
-	Reason            string `json:"reason,omitempty"`
-	ChargedRoundCount uint64 `json:"charged_round_count"`
-	RoundCount        uint64 `json:"round_count"`
-	Attempt           uint32 `json:"attempt"`
-	Aggregator        string `json:"aggregator"`
+	Name    string `json:"name"`
+	Owner   string `json:"owner"`
+	Project string `json:"project,omitempty"`
+	Stage   string `json:"stage"`
+	// Reason explains the study's state, or why a running study has no new model. IsStalled says that one is overdue.
+	Reason    string `json:"reason,omitempty"`
+	IsStalled bool   `json:"is_stalled,omitempty"`
+	// These are shares of an allowance, in the order of the snapshot's Policies.
+	SpentShares       []float64 `json:"spent_shares,omitempty"`
+	GrantShares       []float64 `json:"grant_shares,omitempty"`
+	DeniedPercent     uint32    `json:"denied_percent,omitempty"`
+	ChargedRoundCount uint64    `json:"charged_round_count"`
+	RoundCount        uint64    `json:"round_count"`
+	Attempt           uint32    `json:"attempt"`
+	Aggregator        string    `json:"aggregator"`
 	// RefusalCount is the retained attempts that ended without a model.
 	RefusalCount int `json:"refusal_count,omitempty"`
 	// These are of the latest released round. Without its timings, ModelTimeUnixMs is when it opened.
@@ -62,69 +83,86 @@ type studyRow struct {
 
 // collector calls the ledger only while a page asks, and however many do, at most once in snapshotLifetime.
 type collector struct {
-	ledger pomonav1connect.LedgerServiceClient
-	viewer identity.Principal
+	viewer  identity.Principal
+	getTime func() time.Time
+	// reconnect may be nil.
+	reconnect Reconnect
 
 	mutex            sync.Mutex // guards the fields below, and is held while collecting
+	ledger           pomonav1connect.LedgerServiceClient
 	latest           *snapshot
 	latestTime       time.Time
 	historiesByStudy map[string]*history
 	allowance        allowanceScan
-	// leaseTimesByAggregator is when a snapshot last showed each aggregator with a lease.
-	leaseTimesByAggregator map[string]time.Time
+	catalog          catalogView
+	servers          serverTable
+	// timelines are those of the latest study pages, the most recently requested one last.
+	timelines []*timeline
 }
 
 func newCollector(ledger pomonav1connect.LedgerServiceClient, viewer identity.Principal) *collector {
-	return &collector{
-		ledger: ledger, viewer: viewer,
-		historiesByStudy: map[string]*history{}, leaseTimesByAggregator: map[string]time.Time{},
-	}
+	return &collector{ledger: ledger, viewer: viewer, getTime: time.Now, historiesByStudy: map[string]*history{}}
 }
 
-// getSnapshot returns a snapshot that nothing modifies.
-func (collector *collector) getSnapshot(ctx context.Context) *snapshot {
+// getSnapshot returns a snapshot that nothing modifies: of the overview if study is empty, or else of that study's page.
+func (collector *collector) getSnapshot(ctx context.Context, study string) *snapshot {
 	collector.mutex.Lock()
 	defer collector.mutex.Unlock()
 	if time.Since(collector.latestTime) >= snapshotLifetime {
 		collector.latest = collector.collectSnapshot(ctx)
 		collector.latestTime = time.Now()
 	}
+	if study != "" {
+		return collector.collectStudySnapshot(ctx, collector.latest, study)
+	}
 	return collector.latest
 }
 
 func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 	result := &snapshot{
-		Viewer: collector.viewer.String(), TimeUnixMs: time.Now().UnixMilli(), Problems: []string{}, Warnings: []string{},
+		Viewer: collector.viewer.String(), TimeUnixMs: collector.getTime().UnixMilli(), Problems: []string{}, Warnings: []string{},
+		IsSpendBound: collector.viewer.Role == identity.RoleResearcher,
 	}
 	stepCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var running sync.WaitGroup
-	running.Go(func() {
-		if err := collector.readHealth(stepCtx, result); err != nil {
-			result.Problems = append(result.Problems, fmt.Sprintf("the ledger did not report its health: %v", err))
-		}
-	})
+	var healthErr, catalogErr error
+	running.Go(func() { healthErr = collector.readHealth(stepCtx, result) })
+	running.Go(func() { catalogErr = collector.catalog.fetchCatalog(ctx, collector.ledger) })
 	listed, err := collector.ledger.ListStudies(stepCtx, &pomonav1.ListStudiesRequest{})
 	running.Wait()
+	collector.servers.updateServers(result)
+	if healthErr != nil {
+		result.Problems = append(result.Problems, fmt.Sprintf("the ledger did not report its health: %v", healthErr))
+		collector.replaceLedger(ctx)
+	}
 	if err != nil {
 		result.addWarning("Studies are unavailable: %v", err)
 		return result
 	}
-	if groups := listed.GetUnavailableDecisionGroups(); len(groups) > 0 {
-		result.addWarning("The studies of decision groups %v are missing, because those groups did not answer.", groups)
+	if catalogErr != nil {
+		result.addWarning("Projects and the queue are missing or out of date: %v", catalogErr)
+	}
+	groups := listed.GetUnavailableDecisionGroups()
+	if result.hasAllStudies = len(groups) == 0; !result.hasAllStudies {
+		result.addWarning("The studies of decision groups %v and their spend are missing, because those groups did not answer.", groups)
 	}
 	histories := collector.updateHistories(ctx, listed.GetStudies(), result)
 	result.Studies = make([]studyRow, len(histories))
 	for index, history := range histories {
-		result.Studies[index] = history.buildRow()
+		row := history.buildRow()
+		history.explainDelay(&row, collector.getTime(), result.roundProblems)
+		row.SpentShares, row.GrantShares = history.computeShares(collector.catalog.policies, result.IsSpendBound)
+		result.Studies[index] = row
 	}
+	collector.catalog.addProjects(result)
 	if collector.viewer.Role != identity.RoleHospital {
 		result.Refusals = listRefusals(histories)
 	}
 	// The roles that may read the cluster's health are those that may read timings and budgets.
 	if result.Health != nil {
 		result.Overhead = computeOverhead(histories)
-		if collector.allowance.isExpired(result.Health) {
+		if collector.allowance.isExpired(result.Health) && collector.catalog.hasPolicies {
 			collector.allowance = collector.scanAllowance(ctx, histories, result.Health)
 		}
 		result.AllowanceTimeUnixMs = collector.allowance.time.UnixMilli()
@@ -132,17 +170,27 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 			result.addWarning("%s", collector.allowance.warning)
 		}
 	}
-	if len(listed.GetUnavailableDecisionGroups()) == 0 {
+	if result.hasAllStudies {
 		result.NextStep = collector.findNextStep(histories)
 	}
 	return result
 }
 
-// readHealth sets the problems of result, and for an operator or auditor its health and failed servers.
+// replaceLedger switches to the ledger's new addresses, if it has any. Its other servers have then moved too.
+func (collector *collector) replaceLedger(ctx context.Context) {
+	if collector.reconnect == nil {
+		return
+	}
+	if ledger := collector.reconnect(ctx); ledger != nil {
+		collector.ledger, collector.servers, collector.allowance = ledger, serverTable{}, allowanceScan{}
+	}
+}
+
+// readHealth sets the problems of result, and for an operator or auditor its health.
 func (collector *collector) readHealth(ctx context.Context, result *snapshot) error {
 	if role := collector.viewer.Role; role != identity.RoleOperator && role != identity.RoleAuditor {
 		readiness, err := collector.ledger.GetReadiness(ctx, &pomonav1.GetReadinessRequest{})
-		result.Problems = append(result.Problems, readiness.GetProblems()...)
+		result.Problems, result.roundProblems = append(result.Problems, readiness.GetProblems()...), readiness.GetProblems()
 		return err
 	}
 	status, err := collector.ledger.GetStatus(ctx, &pomonav1.GetStatusRequest{ProbeAggregators: true})
@@ -150,24 +198,8 @@ func (collector *collector) readHealth(ctx context.Context, result *snapshot) er
 		return err
 	}
 	result.Health = health.NewReport(status)
-	result.Problems = append(result.Problems, result.Health.Problems...)
+	result.Problems, result.roundProblems = append(result.Problems, result.Health.Problems...), result.Health.RoundProblems
 	result.Warnings = append(result.Warnings, result.Health.Warnings...)
-
-	// The ledger keeps no record of an aggregator whose leases have ended.
-	now := time.Now()
-	for _, aggregator := range result.Health.Aggregators {
-		collector.leaseTimesByAggregator[aggregator.Name] = now
-	}
-	// A decision group without a leader reports no leases, whether or not its aggregators run.
-	if countLeaderlessGroups(result.Health, health.KindDecision) > 0 {
-		return nil
-	}
-	for _, name := range slices.Sorted(maps.Keys(collector.leaseTimesByAggregator)) {
-		if leaseTime := collector.leaseTimesByAggregator[name]; leaseTime.Before(now) {
-			result.addWarning("Aggregator %s no longer holds a lease, and may be down. It was last seen at %s.",
-				name, leaseTime.Format(time.RFC3339))
-		}
-	}
 	return nil
 }
 
@@ -178,20 +210,34 @@ func (result *snapshot) addWarning(format string, arguments ...any) {
 // updateHistories returns the history of each study, in order.
 func (collector *collector) updateHistories(ctx context.Context, studies []*pomonav1.Study, result *snapshot) []*history {
 	histories := make([]*history, len(studies))
+	var open, ended []*history
 	for index, study := range studies {
 		if cached := collector.historiesByStudy[study.GetName()]; cached == nil || !cached.isContinuedBy(study) {
 			collector.historiesByStudy[study.GetName()] = newHistory(study)
 		}
-		histories[index] = collector.historiesByStudy[study.GetName()]
-		histories[index].study = study
+		history := collector.historiesByStudy[study.GetName()]
+		history.progress.recordChanges(history.study, study, collector.getTime())
+		histories[index], history.study = history, study
+		if _, _, hasUnread := history.findUnreadAttempts(); !hasUnread && !history.lacksLatestRelease() {
+			continue
+		}
+		if history.hasEnded() {
+			ended = append(ended, history)
+		} else {
+			open = append(open, history)
+		}
 	}
-	if errs := callInParallel(ctx, len(histories), func(ctx context.Context, index int) error {
-		if err := histories[index].fetchAttempts(ctx, collector.ledger); err != nil {
+	outdated := slices.Concat(open, ended[:min(len(ended), maxEndedFetchCount)])
+	if errs := callInParallel(ctx, len(outdated), func(ctx context.Context, index int) error {
+		if err := outdated[index].fetchAttempts(ctx, collector.ledger); err != nil {
 			return err
 		}
-		return histories[index].fetchLatestRelease(ctx, collector.ledger)
+		return outdated[index].fetchLatestRelease(ctx, collector.ledger)
 	}); len(errs) > 0 {
 		result.addWarning("The latest attempts of %d of %d studies are unavailable: %v", len(errs), len(histories), errs[0])
+	}
+	for _, history := range histories {
+		history.discardOldAttempts()
 	}
 	return histories
 }

@@ -23,7 +23,7 @@ import (
 
 func checkEqual[Value any](t *testing.T, name string, actual, expected Value) {
 	t.Helper()
-	if difference := cmp.Diff(expected, actual, cmpopts.EquateApprox(1e-9, 0)); difference != "" {
+	if difference := cmp.Diff(expected, actual, cmpopts.EquateApprox(1e-9, 0), cmpopts.IgnoreUnexported(serverRow{})); difference != "" {
 		t.Errorf("%s differs (-expected +actual):\n%s", name, difference)
 	}
 }
@@ -72,6 +72,7 @@ func TestSnapshotReadsEachAttemptOnce(t *testing.T) {
 	t.Parallel()
 	ledger := &fakeLedger{text: "study", studyCount: 1}
 	collector := newCollector(ledger, operator)
+	collector.getTime = getFakeTime
 	first := collector.collectSnapshot(t.Context())
 	// The latest 60 attempts are rounds 17 to 70, and 6 refusals.
 	checkEqual(t, "round, refusal and call counts",
@@ -88,7 +89,8 @@ func TestSnapshotReadsEachAttemptOnce(t *testing.T) {
 	next := collector.collectSnapshot(t.Context())
 	checkEqual(t, "calls after a release", ledger.attemptCallCount.Load(), 2)
 	checkEqual(t, "study", next.Studies[0], studyRow{
-		Name: "study-000", Owner: "study", Stage: "upload", Reason: "study", Aggregator: "study",
+		Name: "study-000", Owner: "study", Stage: "upload", Reason: "study", Aggregator: "study", Project: "study",
+		SpentShares: []float64{7e-6}, GrantShares: []float64{1e-4},
 		ChargedRoundCount: 71, RoundCount: 1000, Attempt: 1, RefusalCount: 6, ChargedCount: fakeChargedCount,
 		ModelTimeUnixMs: 71*30_000 + 3081, DurationMs: new(uint32(3081)), OverheadMs: new(uint32(81)),
 	})
@@ -249,10 +251,13 @@ func TestEachRoleSeesOnlyItsShare(t *testing.T) {
 		"operator/admin": everything, "auditor/admin": everything,
 		"researcher/owner": everything[:2], "researcher/other": everything[:1], "hospital/hospital-0/admin": everything[:1],
 	} {
-		result := newCollector(cluster.NewClient(principal), testutil.Must(identity.ParsePrincipal(principal))).collectSnapshot(ctx)
+		collector := newCollector(cluster.NewClient(principal), testutil.Must(identity.ParsePrincipal(principal)))
+		result, page := collector.getSnapshot(ctx, ""), collector.getSnapshot(ctx, "heart")
+		checkEqual(t, "the attempts are hidden from "+principal, page.Study.IsHidden, len(expected) == 1)
+		checkEqual(t, "warnings on the study's page of "+principal, page.Warnings, result.Warnings)
 		var visible []string
 		for _, text := range everything {
-			if strings.Contains(string(testutil.Must(json.Marshal(result))), text) {
+			if strings.Contains(string(testutil.Must(json.Marshal([]*snapshot{result, page}))), text) {
 				visible = append(visible, text)
 			}
 		}
@@ -287,4 +292,44 @@ func TestHistoryOfALostStudyIsDiscarded(t *testing.T) {
 		checkEqual(t, name+": the history is reused", restored == lost, false)
 		checkEqual(t, name+": row", restored.buildRow(), newCollector(ledger, operator).updateHistories(t.Context(), studies, &snapshot{})[0].buildRow())
 	}
+}
+
+func TestEndedStudiesAreReadOnceAndInSteps(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{text: "study", studyCount: 150, endedCount: 1000}
+	collector := newCollector(ledger, operator)
+	var callCounts []uint64
+	for range 11 {
+		collector.collectSnapshot(t.Context())
+		callCounts = append(callCounts, ledger.attemptCallCount.Swap(0))
+	}
+	checkEqual(t, "calls in each snapshot", callCounts, []uint64{250, 100, 100, 100, 100, 100, 100, 100, 100, 100, 0})
+	ended := collector.historiesByStudy["study-1149"]
+	checkEqual(t, "retained attempts and patients of an ended study",
+		[]uint64{uint64(len(ended.outcomes)), ended.buildRow().ChargedCount}, []uint64{2, fakeChargedCount})
+}
+
+func TestDeadServersStayInTheTable(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{text: "refused", studyCount: 1}
+	collector := newCollector(ledger, operator)
+	checkStates := func(description string, expected ...string) {
+		t.Helper()
+		var states []string
+		for _, server := range collector.collectSnapshot(t.Context()).Servers {
+			states = append(states, server.Name+" "+server.State)
+		}
+		checkEqual(t, "servers "+description, states, expected)
+	}
+	ledger.hasAggregator.Store(true)
+	checkStates("at first", "north failed", "node 1 active", "first up")
+	ledger.hasAggregator.Store(false)
+	checkStates("without the aggregator", "first failed", "node 1 active", "north unknown")
+	ledger.isDecisionGroupDown.Store(true)
+	checkStates("without a decision group", "node 1 active", "first unknown", "north unknown")
+	ledger.isUnavailable.Store(true)
+	checkStates("without the ledger", "node 1 unknown", "first unknown", "north unknown")
+	ledger.isUnavailable.Store(false)
+	ledger.hasAggregator.Store(true)
+	checkStates("after they return", "north failed", "node 1 active", "first up")
 }

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,19 +16,22 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 const (
-	fakeShardCount       = 2
-	fakeShardSize        = 7_000_000
-	fakeCapacityUnits    = 1_000_000_000
-	fakeCostUnits        = 100
-	fakePeriod           = 30 * time.Second
-	fakeReleasedCount    = 70
-	fakeChargedCount     = 3_500_000
-	fakeRoundsPerRefusal = 10
+	fakeShardCount         = 2
+	fakeShardSize          = 7_000_000
+	fakeCapacityUnits      = 1_000_000_000
+	fakeCostUnits          = 100
+	fakePeriod             = 30 * time.Second
+	fakeReleasedCount      = 70
+	fakeChargedCount       = 3_500_000
+	fakeRoundsPerRefusal   = 10
+	fakeEvaluationInterval = 7
+	fakeGrantUnits         = 1000 * fakeCostUnits
 )
 
 var operator = identity.Principal{Role: identity.RoleOperator, Name: "admin"}
@@ -37,6 +41,9 @@ type fakeLedger struct {
 	pomonav1connect.LedgerServiceClient
 	text       string
 	studyCount int
+	// endedCount complete studies follow those studyCount, and then queuedCount queued ones.
+	endedCount, queuedCount int
+	isCatalogDown           atomic.Bool
 	// extraRoundCount is added to every study's fakeReleasedCount.
 	extraRoundCount, attemptCallCount         atomic.Uint64
 	isShardDown, isUnavailable, hasAggregator atomic.Bool
@@ -55,7 +62,7 @@ func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest)
 	}
 	status := &pomonav1.GetStatusResponse{
 		Ready: !ledger.isShardDown.Load(), ClusterVersion: clusterversion.Current,
-		Nodes: []*pomonav1.NodeStatus{{Id: 1, Address: ledger.text, Zone: ledger.text, Reachable: true, Version: clusterversion.Current}},
+		Nodes: []*pomonav1.NodeStatus{{Id: 1, Address: ledger.text, Zone: ledger.text, Reachable: true, Version: clusterversion.Current, State: pomonav1.NodeState_NODE_STATE_ACTIVE}},
 		Archive: &pomonav1.ArchiveSettings{
 			Version: 1, IsRequired: true, Locations: []*pomonav1.ArchiveLocation{{Name: ledger.text}, {Name: "second"}},
 		},
@@ -89,8 +96,8 @@ func (ledger *fakeLedger) GetStatus(context.Context, *pomonav1.GetStatusRequest)
 
 func (ledger *fakeLedger) ListStudies(context.Context, *pomonav1.ListStudiesRequest) (*pomonav1.ListStudiesResponse, error) {
 	response, spec := &pomonav1.ListStudiesResponse{},
-		testutil.Must(proto.Marshal(&pomonav1.StudySpec{RoundCount: 1000, Period: durationpb.New(fakePeriod)}))
-	for index := range ledger.studyCount {
+		testutil.Must(proto.Marshal(&pomonav1.StudySpec{RoundCount: 1000, Period: durationpb.New(fakePeriod), Evaluation: &pomonav1.EvaluationSpec{Interval: fakeEvaluationInterval}}))
+	for index := range ledger.studyCount + ledger.endedCount + ledger.queuedCount {
 		response.Studies = append(response.Studies, &pomonav1.Study{
 			Name:           fmt.Sprintf("%s-%03d", ledger.text, index),
 			Spec:           spec,
@@ -102,7 +109,18 @@ func (ledger *fakeLedger) ListStudies(context.Context, *pomonav1.ListStudiesRequ
 			LatestVersion:  fakeReleasedCount + ledger.extraRoundCount.Load(),
 			UndecidedState: stateReserved,
 			AggregatorName: ledger.text,
+			Project:        ledger.text,
+			GrantUnits:     []uint64{fakeGrantUnits},
+			SpentUnits:     []uint64{fakeReleasedCount * fakeCostUnits},
 		})
+		study := response.Studies[index]
+		if index >= ledger.studyCount {
+			study.State, study.LatestAttempt, study.UndecidedState = pomonav1.StudyState_STUDY_STATE_COMPLETE, 0, 0
+		}
+		if index >= ledger.studyCount+ledger.endedCount {
+			study.State, study.StateReason = pomonav1.StudyState_STUDY_STATE_PAUSED, decision.QueuedReason
+			study.CurrentRound, study.LatestVersion, study.SpentUnits = 1, 0, nil
+		}
 	}
 	return response, nil
 }
@@ -133,6 +151,7 @@ func (ledger *fakeLedger) ListAttempts(_ context.Context, request *pomonav1.List
 				State:        stateReleased,
 				ChargedCount: fakeChargedCount,
 				CostUnits:    []uint64{fakeCostUnits},
+				Evaluation:   makeFakeEvaluation(id.round),
 				Timings:      &pomonav1.StageTimings{JoinMs: 3000, ReserveMs: uint32(id.round), UploadMs: uploadMs, CommitMs: 10},
 			},
 		)
@@ -144,9 +163,43 @@ func (ledger *fakeLedger) ListAttempts(_ context.Context, request *pomonav1.List
 	return response, nil
 }
 
+// makeFakeEvaluation gives round r a loss of 7 / r, and a calibration without an upper bound.
+func makeFakeEvaluation(round uint64) *pomonav1.Evaluation {
+	if round%fakeEvaluationInterval != 0 {
+		return nil
+	}
+	loss := fakeEvaluationInterval / float64(round)
+	return &pomonav1.Evaluation{Figures: &pomonav1.EvaluationFigures{
+		Loss:        &pomonav1.Estimate{Value: loss, Lower: loss - 0.05, Upper: loss + 0.05},
+		Calibration: &pomonav1.Estimate{Value: 1, Lower: 0.5, Upper: math.Inf(1)},
+	}}
+}
+
+func (ledger *fakeLedger) ListProjects(ctx context.Context, _ *pomonav1.ListProjectsRequest) (*pomonav1.ListProjectsResponse, error) {
+	response := &pomonav1.ListProjectsResponse{
+		Projects: []*pomonav1.Project{{Name: ledger.text, Owners: []string{ledger.text}, RemainingUnits: []uint64{fakeCapacityUnits / 10}}},
+		Pools:    []*pomonav1.Pool{{AvailableUnits: fakeGrantUnits / 2}},
+	}
+	var queuePosition uint32
+	for _, study := range testutil.Must(ledger.ListStudies(ctx, nil)).Studies {
+		grant := &pomonav1.Grant{Study: study.Name, Project: ledger.text, Units: study.GrantUnits}
+		if study.StateReason == decision.QueuedReason {
+			queuePosition++
+			grant.QueuePosition, grant.ExpectedStartUnixMs = queuePosition, getFakeTime().Add(time.Duration(queuePosition)*3*time.Hour).UnixMilli()
+		}
+		if study.State != pomonav1.StudyState_STUDY_STATE_COMPLETE {
+			response.Grants = append(response.Grants, grant)
+		}
+	}
+	return response, nil
+}
+
 func (ledger *fakeLedger) ListPolicies(context.Context, *pomonav1.ListPoliciesRequest) (*pomonav1.ListPoliciesResponse, error) {
+	if ledger.isCatalogDown.Load() {
+		return nil, context.DeadlineExceeded
+	}
 	return &pomonav1.ListPoliciesResponse{
-		Policies: []*pomonav1.Policy{{Name: ledger.text, Epsilon: 8, CapacityUnits: fakeCapacityUnits}},
+		Policies: []*pomonav1.Policy{{Name: ledger.text, Epsilon: 8, CapacityUnits: fakeCapacityUnits, UnlockPerYear: 0.2}},
 	}, nil
 }
 
@@ -161,9 +214,15 @@ func (ledger *fakeLedger) GetAllowanceHistogram(
 	return &pomonav1.GetAllowanceHistogramResponse{Histograms: []*pomonav1.AllowanceHistogram{histogram}}, nil
 }
 
+// getFakeTime returns a time at which no study of a fakeLedger is overdue.
+func getFakeTime() time.Time {
+	return time.UnixMilli(0).Add(fakeReleasedCount*fakePeriod + 20*time.Second)
+}
+
 // startServer serves until the test ends or stop is called.
 func startServer(t *testing.T, ledger pomonav1connect.LedgerServiceClient, viewer identity.Principal) (server *Server, stop func()) {
-	server = testutil.Must(Listen(0, ledger, viewer))
+	server = testutil.Must(Listen(0, ledger, viewer, nil))
+	server.collector.getTime = getFakeTime
 	ctx, cancel := context.WithCancel(t.Context())
 	var serving sync.WaitGroup
 	serving.Go(func() {

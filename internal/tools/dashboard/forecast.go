@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,13 +16,14 @@ const maxCohortScanCount = 50
 
 var forecastPercents = []uint64{10, 50, 90}
 
-// forecastRow is the time until Percent of the patients who have not withdrawn are exhausted.
+// forecastRow is the time until Percent of the patients who have not withdrawn are exhausted. A time is nil if the
+// running studies end first.
 type forecastRow struct {
 	Percent uint64 `json:"percent"`
 	// AverageSeconds spreads the policy's charges evenly over its patients who can still be charged.
-	AverageSeconds float64 `json:"average_seconds"`
+	AverageSeconds *float64 `json:"average_seconds"`
 	// EarliestSeconds puts every patient in every round.
-	EarliestSeconds float64 `json:"earliest_seconds"`
+	EarliestSeconds *float64 `json:"earliest_seconds"`
 }
 
 // cohortScan divides a study's latest cohort among the policies, which its outcomes do not.
@@ -99,7 +101,31 @@ func (history *history) computeMeanCostFactor(policy *pomonav1.Policy) float64 {
 	return meanUnits / float64(latestUnits)
 }
 
-// computeForecast supposes that every running study repeats its latest round, at the mean cost of its rounds.
+// spendRate is one study's future charges to one patient.
+type spendRate struct{ unitsPerSecond, durationSeconds float64 }
+
+// findSpendTime returns the seconds until rates, which it sorts, have together charged targetUnits, or nil if they end first.
+func findSpendTime(rates []spendRate, targetUnits float64) *float64 {
+	slices.SortFunc(rates, func(a, b spendRate) int { return cmp.Compare(b.durationSeconds, a.durationSeconds) })
+	// totalRates[index] is the rate until the study at index ends. Summing from the longest study avoids a subtraction.
+	totalRates, totalRate := make([]float64, len(rates)), 0.0
+	for index, rate := range rates {
+		totalRate += rate.unitsPerSecond
+		totalRates[index] = totalRate
+	}
+	var seconds float64
+	for index, rate := range slices.Backward(rates) {
+		intervalUnits := totalRates[index] * (rate.durationSeconds - seconds)
+		if intervalUnits >= targetUnits {
+			return new(seconds + targetUnits/totalRates[index])
+		}
+		seconds, targetUnits = rate.durationSeconds, targetUnits-intervalUnits
+	}
+	return nil
+}
+
+// computeForecast supposes that every running study repeats its latest round, at the mean cost of its rounds, until it
+// has run all of them or spent its grant.
 func computeForecast(
 	histories []*history, policy *pomonav1.Policy, total *policyAllowance, thresholdUnits uint64,
 ) []forecastRow {
@@ -108,25 +134,31 @@ func computeForecast(
 	if eligibleCount == 0 {
 		return rows
 	}
-	// Both rates are in units a second for one patient.
-	var averageRate, maxRate float64
+	var averageRates, maxRates []spendRate
 	for _, history := range histories {
 		costUnits, interval := history.latestRelease.GetCostUnits(), history.getRoundInterval()
 		if !history.isCharging(policy) || int(policy.GetId()) >= len(costUnits) || interval <= 0 {
 			continue
 		}
-		rate := float64(costUnits[policy.GetId()]) * history.computeMeanCostFactor(policy) / interval.Seconds()
+		roundUnits := float64(costUnits[policy.GetId()]) * history.computeMeanCostFactor(policy)
 		chargedCount := float64(history.latestRelease.GetChargedCount()) * history.cohort.getShare(policy.GetId())
-		maxRate += rate
-		averageRate += rate * min(1, chargedCount/eligibleCount)
+		if roundUnits == 0 {
+			continue
+		}
+		roundCount := min(float64(history.countRemainingRounds()), float64(history.computeUnspentUnits(policy))/roundUnits)
+		rate, durationSeconds := roundUnits/interval.Seconds(), roundCount*interval.Seconds()
+		maxRates = append(maxRates, spendRate{rate, durationSeconds})
+		if chargedCount > 0 {
+			averageRates = append(averageRates, spendRate{rate * min(1, chargedCount/eligibleCount), durationSeconds})
+		}
 	}
-	if averageRate == 0 {
+	if len(averageRates) == 0 {
 		return rows
 	}
 	for _, percent := range forecastPercents {
 		remainingUnits := total.findRemainingFraction(percent) * float64(policy.GetCapacityUnits())
 		spendableUnits := max(0, remainingUnits-float64(thresholdUnits))
-		rows = append(rows, forecastRow{percent, spendableUnits / averageRate, spendableUnits / maxRate})
+		rows = append(rows, forecastRow{percent, findSpendTime(averageRates, spendableUnits), findSpendTime(maxRates, spendableUnits)})
 	}
 	return rows
 }

@@ -11,16 +11,14 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 const (
-	// retainedAttemptCount is kept for each study: half an hour of 30 s rounds.
+	// retainedAttemptCount is kept for each study that has not ended: half an hour of 30 s rounds.
 	retainedAttemptCount = 60
-	maxOverheadPoints    = 60
-	// minRoundsPerPoint keeps a point's median and 99th percentile apart.
-	minRoundsPerPoint = 5
 
 	stateOpen     = pomonav1.OutcomeState_OUTCOME_STATE_OPEN
 	stateReserved = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED
@@ -48,9 +46,13 @@ type history struct {
 	// isHidden is true once the ledger has denied the viewer this study's attempts.
 	isHidden bool
 	// latestRelease is the latest attempt that released a model, or nil. It may be older than all of outcomes.
-	latestRelease        *pomonav1.Outcome
+	latestRelease *pomonav1.Outcome
+	// searchedVersion is the latest version whose attempt the ledger did not have.
+	searchedVersion      uint64
 	reservedCostsByOrder map[uint32]uint64
 	cohort               cohortScan
+	progress             progress
+	spendBound           spendBound
 }
 
 func newHistory(study *pomonav1.Study) *history {
@@ -71,28 +73,58 @@ func (history *history) isRunning() bool {
 	return history.study.GetState() == pomonav1.StudyState_STUDY_STATE_RUNNING
 }
 
-// fetchAttempts calls the ledger only if an attempt has ended since its previous call.
-func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connect.LedgerServiceClient) error {
-	study := history.study
+func (history *history) hasEnded() bool {
+	state := history.study.GetState()
+	return state == pomonav1.StudyState_STUDY_STATE_STOPPED || state == pomonav1.StudyState_STUDY_STATE_COMPLETE
+}
+
+// findFirstUnendedAttempt returns the attempt of study that is in progress, or that opens next.
+func findFirstUnendedAttempt(study *pomonav1.Study) attemptID {
 	end := attemptID{study.GetCurrentRound(), max(study.GetLatestAttempt(), 1)}
 	if study.GetLatestAttempt() > 0 && study.GetUndecidedState() == pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED &&
 		!study.GetReleasePending() {
 		end.attempt++
 	}
-	first := attemptID{end.round - min(end.round, retainedAttemptCount), 1}
+	return end
+}
+
+func isAttemptEnded(outcome *pomonav1.Outcome) bool {
+	state := outcome.GetState()
+	return state != stateOpen && state != stateReserved && state != stateCharged
+}
+
+// getFirstRetainedRound keeps only the rounds from the last model on of a study that has ended, because such studies
+// accumulate for as long as the ledger exists.
+func (history *history) getFirstRetainedRound() uint64 {
+	if history.hasEnded() {
+		return max(history.study.GetLatestVersion(), 1)
+	}
+	round := history.study.GetCurrentRound()
+	return max(round-min(round, retainedAttemptCount), 1)
+}
+
+// findUnreadAttempts returns the half-open range of the attempts to retain that have ended and are not read yet.
+func (history *history) findUnreadAttempts() (first, end attemptID, hasAny bool) {
+	first, end = attemptID{history.getFirstRetainedRound(), 1}, findFirstUnendedAttempt(history.study)
 	if end.attempt > retainedAttemptCount {
 		first = attemptID{end.round, end.attempt - retainedAttemptCount}
 	}
 	if first.isBefore(history.next) {
 		first = history.next
 	}
-	if history.isHidden || !first.isBefore(end) {
+	return first, end, !history.isHidden && first.isBefore(end)
+}
+
+// fetchAttempts calls the ledger only if an attempt has ended since its previous call.
+func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connect.LedgerServiceClient) error {
+	first, end, hasAny := history.findUnreadAttempts()
+	if !hasAny {
 		return nil
 	}
 	response, err := ledger.ListAttempts(
 		ctx,
 		&pomonav1.ListAttemptsRequest{
-			Study:        study.GetName(),
+			Study:        history.study.GetName(),
 			FirstRound:   first.round,
 			FirstAttempt: first.attempt,
 			Limit:        2 * retainedAttemptCount,
@@ -105,7 +137,7 @@ func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connec
 	}
 	history.next = first
 	for _, outcome := range response.GetAttempts() {
-		if state := outcome.GetState(); state == stateOpen || state == stateReserved || state == stateCharged {
+		if !isAttemptEnded(outcome) {
 			break
 		}
 		if outcome.Certificate = nil; outcome.GetState() == stateReleased {
@@ -117,23 +149,39 @@ func (history *history) fetchAttempts(ctx context.Context, ledger pomonav1connec
 	if len(response.GetAttempts()) < 2*retainedAttemptCount && history.next.isBefore(end) {
 		history.next = end
 	}
-	history.outcomes = slices.Delete(history.outcomes, 0, max(0, len(history.outcomes)-retainedAttemptCount))
 	return nil
+}
+
+// discardOldAttempts bounds outcomes by retainedAttemptCount and getFirstRetainedRound.
+func (history *history) discardOldAttempts() {
+	history.outcomes = slices.Delete(history.outcomes, 0, max(0, len(history.outcomes)-retainedAttemptCount))
+	history.outcomes = slices.DeleteFunc(history.outcomes, func(outcome *pomonav1.Outcome) bool {
+		return outcome.GetAttempt().GetRound() < history.getFirstRetainedRound()
+	})
+}
+
+func (history *history) lacksLatestRelease() bool {
+	return !history.isHidden && history.searchedVersion < history.study.GetLatestVersion() &&
+		history.latestRelease.GetAttempt().GetRound() < history.study.GetLatestVersion()
 }
 
 // fetchLatestRelease finds the attempt of the latest version, if so many refusals have followed it that
 // fetchAttempts skipped it.
 func (history *history) fetchLatestRelease(ctx context.Context, ledger pomonav1connect.LedgerServiceClient) error {
 	version := history.study.GetLatestVersion()
-	for firstAttempt := uint32(1); !history.isHidden && history.latestRelease.GetAttempt().GetRound() < version; {
+	for firstAttempt := uint32(1); history.lacksLatestRelease(); {
 		response, err := ledger.ListAttempts(ctx, &pomonav1.ListAttemptsRequest{
 			Study: history.study.GetName(), FirstRound: version, FirstAttempt: firstAttempt, Limit: retainedAttemptCount,
 		})
-		if err != nil || len(response.GetAttempts()) == 0 {
+		if err != nil {
 			return err
+		}
+		if len(response.GetAttempts()) == 0 {
+			history.searchedVersion = version
 		}
 		for _, outcome := range response.GetAttempts() {
 			if outcome.GetAttempt().GetRound() != version {
+				history.searchedVersion = version
 				return nil
 			}
 			if firstAttempt = outcome.GetAttempt().GetAttempt() + 1; outcome.GetState() == stateReleased {
@@ -152,10 +200,14 @@ func (history *history) listReleased() []*pomonav1.Outcome {
 func (history *history) buildRow() studyRow {
 	study := history.study
 	row := studyRow{
-		Name: study.GetName(), Owner: study.GetOwner(), Aggregator: study.GetAggregatorName(),
+		Name: study.GetName(), Owner: study.GetOwner(), Project: study.GetProject(), Aggregator: study.GetAggregatorName(),
 		Stage: getStage(study), Reason: study.GetStateReason(), Attempt: study.GetLatestAttempt(),
 		ChargedRoundCount: health.CountChargedRounds(study), RoundCount: history.spec.GetRoundCount(),
-		RefusalCount: len(history.outcomes) - len(history.listReleased()),
+		RefusalCount: len(history.outcomes) - len(history.listReleased()), DeniedPercent: study.GetDeniedPercent(),
+	}
+	if history.hasEnded() {
+		// Too few of its attempts are retained for a count.
+		row.RefusalCount = 0
 	}
 	if latest := history.latestRelease; latest != nil {
 		durationMs := sumDurationMs(latest.GetTimings())
@@ -173,6 +225,8 @@ func getStage(study *pomonav1.Study) string {
 	switch {
 	case study.GetReleasePending():
 		return "unmask"
+	case study.GetStateReason() == decision.QueuedReason:
+		return "queued"
 	case study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING:
 		return health.FormatEnum(study.GetState(), "STUDY_STATE_")
 	case study.GetUndecidedState() == stateOpen:
@@ -199,11 +253,13 @@ type refusalRow struct {
 	Detail     string `json:"detail,omitempty"`
 }
 
-// listRefusals returns the newest first.
+// listRefusals returns those of the studies that have not ended, the newest first.
 func listRefusals(histories []*history) []refusalRow {
 	rows := []refusalRow{}
 	for _, history := range histories {
-		rows = append(rows, history.groupRefusals()...)
+		if !history.hasEnded() {
+			rows = append(rows, history.groupRefusals()...)
+		}
 	}
 	slices.SortStableFunc(rows, func(a, b refusalRow) int { return cmp.Compare(b.TimeUnixMs, a.TimeUnixMs) })
 	return rows
@@ -227,90 +283,4 @@ func (history *history) groupRefusals() (rows []refusalRow) {
 		})
 	}
 	return rows
-}
-
-// overhead describes the retained rounds that have timings.
-type overhead struct {
-	overheadPoint
-	RoundCount int             `json:"round_count"`
-	Points     []overheadPoint `json:"points"`
-	Stages     []stageMedian   `json:"stages"`
-}
-
-// overheadPoint summarizes consecutive rounds, the last of which opened at TimeUnixMs.
-type overheadPoint struct {
-	TimeUnixMs int64  `json:"time_unix_ms"`
-	MedianMs   uint32 `json:"median_ms"`
-	P99Ms      uint32 `json:"p99_ms"`
-}
-
-type stageMedian struct {
-	Name     string `json:"name"`
-	MedianMs uint32 `json:"median_ms"`
-}
-
-// overheadStages are the stages that do not wait for clients.
-var overheadStages = []struct {
-	name  string
-	getMs func(*pomonav1.StageTimings) uint32
-}{
-	{"open", (*pomonav1.StageTimings).GetOpenMs},
-	{"reserve", (*pomonav1.StageTimings).GetReserveMs},
-	{"prepare", (*pomonav1.StageTimings).GetPrepareMs},
-	{"commit", (*pomonav1.StageTimings).GetCommitMs},
-	{"unmask", (*pomonav1.StageTimings).GetUnmaskMs},
-}
-
-func sumOverheadMs(timings *pomonav1.StageTimings) (totalMs uint32) {
-	for _, stage := range overheadStages {
-		totalMs += stage.getMs(timings)
-	}
-	return totalMs
-}
-
-// sumDurationMs returns the time from an attempt's opening until its model was computed.
-func sumDurationMs(timings *pomonav1.StageTimings) uint32 {
-	return sumOverheadMs(timings) + timings.GetJoinMs() + timings.GetUploadMs()
-}
-
-func computeOverhead(histories []*history) *overhead {
-	var rounds []*pomonav1.Outcome
-	for _, history := range histories {
-		for _, outcome := range history.outcomes {
-			if outcome.GetTimings() != nil {
-				rounds = append(rounds, outcome)
-			}
-		}
-	}
-	result := &overhead{RoundCount: len(rounds), Points: []overheadPoint{}, Stages: []stageMedian{}}
-	if len(rounds) == 0 {
-		return result
-	}
-	slices.SortFunc(rounds, func(a, b *pomonav1.Outcome) int { return cmp.Compare(a.GetOpenTimeUnixMs(), b.GetOpenTimeUnixMs()) })
-	result.overheadPoint = summarizeRounds(rounds)
-	for chunk := range slices.Chunk(rounds, max(minRoundsPerPoint, (len(rounds)+maxOverheadPoints-1)/maxOverheadPoints)) {
-		result.Points = append(result.Points, summarizeRounds(chunk))
-	}
-	for _, stage := range overheadStages {
-		result.Stages = append(result.Stages, stageMedian{stage.name, computePercentile(rounds, stage.getMs, 50)})
-	}
-	return result
-}
-
-func summarizeRounds(rounds []*pomonav1.Outcome) overheadPoint {
-	return overheadPoint{
-		rounds[len(rounds)-1].GetOpenTimeUnixMs(),
-		computePercentile(rounds, sumOverheadMs, 50),
-		computePercentile(rounds, sumOverheadMs, 99),
-	}
-}
-
-// computePercentile uses the nearest rank. rounds must not be empty.
-func computePercentile(rounds []*pomonav1.Outcome, getMs func(*pomonav1.StageTimings) uint32, percent int) uint32 {
-	values := make([]uint32, len(rounds))
-	for index, round := range rounds {
-		values[index] = getMs(round.GetTimings())
-	}
-	slices.Sort(values)
-	return values[(len(values)*percent+99)/100-1]
 }

@@ -4,7 +4,13 @@
 //
 //	server.go     the listener and its guards
 //	collector.go  one snapshot of everything on the page
-//	history.go    recent attempts: progress, refusals and overhead
+//	history.go    each study's recent attempts: progress and refusals
+//	stall.go      why a running study has no new model
+//	spend.go      each study's spend and grant
+//	projects.go   projects, pools and the queue
+//	studypage.go  one study's metrics over all of its rounds
+//	overhead.go   the overhead of recent rounds
+//	servers.go    the table of servers, which keeps those that have failed
 //	allowance.go  the histogram and the counts of patients
 //	forecast.go   the time until patients are exhausted
 //	assets/       the page, which needs no build step
@@ -23,6 +29,8 @@ import (
 	"path"
 	"strconv"
 	"time"
+
+	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -59,14 +67,20 @@ type Server struct {
 	collector *collector
 }
 
+// Reconnect is called when the ledger does not answer, and never during a call to the ledger. It returns a client with the
+// same principal for the ledger's new addresses, or nil if they have not changed.
+type Reconnect func(ctx context.Context) pomonav1connect.LedgerServiceClient
+
 // Listen binds a loopback port, or a free one if port is 0. viewer is the principal whose
-// credentials ledger uses. The caller must then call Serve.
-func Listen(port uint16, ledger pomonav1connect.LedgerServiceClient, viewer identity.Principal) (*Server, error) {
+// credentials ledger uses. reconnect may be nil. The caller must then call Serve.
+func Listen(port uint16, ledger pomonav1connect.LedgerServiceClient, viewer identity.Principal, reconnect Reconnect) (*Server, error) {
 	listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(int(port))))
 	if err != nil {
 		return nil, err
 	}
-	return &Server{listener, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port), rand.Text(), newCollector(ledger, viewer)}, nil
+	collector := newCollector(ledger, viewer)
+	collector.reconnect = reconnect
+	return &Server{listener, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port), rand.Text(), collector}, nil
 }
 
 // GetURL returns the page's address, which contains the token.
@@ -89,10 +103,11 @@ func (server *Server) Serve(ctx context.Context) error {
 		writer.Header().Set("Content-Type", "application/json")
 		// Requests share a snapshot, so collecting it must outlast any one of them. A failed write
 		// means that the browser is gone.
-		_ = json.NewEncoder(writer).Encode(server.collector.getSnapshot(ctx))
+		_ = json.NewEncoder(writer).Encode(server.collector.getSnapshot(ctx, request.URL.Query().Get("study")))
 	})
 	httpServer := &http.Server{
-		Handler:        server.guardHandler(mux),
+		// A thousand studies are 400 kB of JSON in each poll, often through an SSH tunnel.
+		Handler:        server.guardHandler(gzhttp.GzipHandler(mux)),
 		ReadTimeout:    requestTimeout,
 		WriteTimeout:   requestTimeout,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -1,35 +1,53 @@
 // Polls /api/snapshot and draws it. collector.go defines the snapshot.
-import { createRefusals, createStudies } from "./studies.js";
+import { createProjects, createQueue } from "./projects.js";
+import { addDerivedFields, createRefusals, createStudies, hasEnded, isRunning } from "./studies.js";
+import { createAttempts, createMetrics, createStudyHeading, listStudyTiles } from "./studypage.js";
 import {
   createBadge, createElement, createHistogram, createNotice, createOverheadChart, createTable, createText,
-  formatCompact, formatCount, formatDuration, formatMs, formatTime,
+  formatCompact, formatCount, formatDuration, formatMs, formatShare, formatTime,
 } from "./view.js";
 
 const pollIntervalMs = 2000;
 // The page is marked stale once this long has passed without a snapshot. A request has longer to finish.
 const staleTimeoutMs = 10000;
 const requestTimeoutMs = 30000;
-const idleStages = ["paused", "stopped", "complete"];
 
 const findElement = (id) => document.getElementById(id);
 const sumValues = (items, getValue) => items.reduce((total, item) => total + getValue(item), 0);
 const drawnKeysBySection = new Map();
-const studyOrder = { field: "name", isDescending: false };
-let snapshot, staleTimer;
+const studyOrder = { field: "stage_rank", isDescending: false };
+let snapshot, staleTimer, selectedPolicyName, defaultPolicyName, endPollDelay;
 
-// drawSection hides a section without data. It leaves an unchanged one alone, which keeps the user's selection.
+const getStudyName = () => new URLSearchParams(location.search).get("study");
+const getSpentHeading = () => snapshot.is_spend_bound ? "Spent at most" : "Spent";
+
+// drawSection hides a section without data. It leaves an unchanged one alone, which keeps the user's selection, and one
+// under a pressed mouse button, whose click would otherwise be lost. A link or a heading keeps the keyboard's focus.
 function drawSection(id, data, createContent, setting = "") {
   const section = findElement(id), key = JSON.stringify([data, setting, innerWidth]);
   section.hidden = !data;
-  if (data && drawnKeysBySection.get(id) !== key) {
-    drawnKeysBySection.set(id, key);
-    section.querySelector(".content").replaceChildren(...[createContent(data, section.clientWidth)].flat());
-  }
+  if (!data || drawnKeysBySection.get(id) === key || section.querySelector("a:active")) return;
+  drawnKeysBySection.set(id, key);
+  const content = section.querySelector(".content"), focusedText = content.querySelector(":focus")?.textContent;
+  content.replaceChildren(...[createContent(data, section.clientWidth)].flat());
+  if (focusedText) [...content.querySelectorAll("a, button")].find((element) => element.textContent === focusedText)?.focus({ preventScroll: true });
 }
 
-function drawSummary({ studies, overhead, allowance, health }) {
-  const tiles = [];
-  if (studies) tiles.push(["Running studies", `${studies.filter((study) => !idleStages.includes(study.stage)).length} of ${studies.length}`]);
+// drawPolicies returns the index of the selected policy. Until the user selects one, it is that with the most patients.
+function drawPolicies({ policies, allowance }) {
+  const names = policies?.map(({ name }) => name) ?? [], select = findElement("policy");
+  defaultPolicyName = allowance?.toSorted((a, b) => b.patient_count - a.patient_count)[0]?.name ?? defaultPolicyName;
+  if (drawnKeysBySection.get("policy") !== JSON.stringify(names)) select.replaceChildren(...names.map((name) => new Option(name)));
+  drawnKeysBySection.set("policy", JSON.stringify(names));
+  findElement("policy-label").hidden = names.length === 0;
+  return select.selectedIndex = Math.max(0, names.indexOf(selectedPolicyName ?? defaultPolicyName));
+}
+
+function listOverviewTiles({ studies, queue, overhead, allowance }) {
+  const tiles = [], stalledCount = studies?.filter((study) => study.is_stalled).length;
+  if (studies) tiles.push(["Running studies", `${formatCount(studies.filter(isRunning).length)} of ${formatCount(studies.length)}`]);
+  if (stalledCount) tiles.push(["Stalled", createText("bad", formatCount(stalledCount))]);
+  if (queue?.length) tiles.push(["Queued", formatCount(queue.length)]);
   if (overhead?.round_count) tiles.push(["Overhead, p99", formatMs(overhead.p99_ms)]);
   if (allowance) {
     for (const [label, field] of [
@@ -37,11 +55,13 @@ function drawSummary({ studies, overhead, allowance, health }) {
       ["Nearly exhausted", "nearly_exhausted_count"], ["Withdrawn", "withdrawn_count"],
     ]) tiles.push([label, formatCompact(sumValues(allowance, (policy) => policy[field]))]);
   }
-  findElement("summary").replaceChildren(...tiles.map(([label, value]) => createElement("div", { class: "tile" }, createText("muted", label), createElement("strong", {}, value))));
+  return tiles;
 }
 
+const createTile = ([label, value]) => createElement("div", { class: "tile" }, createText("muted", label), createElement("strong", {}, value));
+
 function createOverhead(overhead, width) {
-  if (!overhead.round_count) return createNotice("No round has been released yet.");
+  if (!overhead.round_count) return createNotice("No open study has released a round.");
   return [
     createElement("div", { class: "legend" },
       createText("good", `● Median ${formatMs(overhead.median_ms)}`), createText("active", `● 99th percentile ${formatMs(overhead.p99_ms)}`),
@@ -51,11 +71,15 @@ function createOverhead(overhead, width) {
   ];
 }
 
-function createAllowance(policies, width) {
-  const select = findElement("policy"), policy = policies.find(({ name }) => name === select.value) ?? policies.toSorted((a, b) => b.patient_count - a.patient_count)[0];
-  select.hidden = !policy;
-  if (!policy) return createNotice("No patient is enrolled.");
-  select.replaceChildren(...policies.map(({ name }) => new Option(name, name, false, name === policy.name)));
+// createGrantNotice compares the grants of all open studies, running or not, with the patients' balances.
+function createGrantNotice(histogram, unspentShare) {
+  const binCount = Math.ceil(unspentShare * histogram.length), patientCount = sumValues(histogram.slice(0, binCount), (count) => count);
+  return createNotice(`The open studies' grants can still charge one patient ${formatShare(unspentShare)} of an allowance. ` +
+    (patientCount ? `Up to ${formatCount(patientCount)} patients have less left.` : "Every patient has that much left."));
+}
+
+function createAllowance({ policy, unspentShare }, width) {
+  if (!policy) return createNotice("No patient is enrolled under this policy.");
   const scenarios = [["At the average rate", "average_seconds"], ["If in every study", "earliest_seconds"]];
   return [
     createElement("div", { class: "legend" },
@@ -68,23 +92,20 @@ function createAllowance(policies, width) {
     createHistogram(policy.histogram, width),
     policy.forecast.length === 0 ? createNotice("No forecast: no running study is charging this policy.") : createTable(scenarios, [
       ["Until exhausted", ([label]) => label],
-      ...policy.forecast.map((row) => [`${row.percent}% of patients`, ([, key]) => formatDuration(row[key]), "number"])]),
+      ...policy.forecast.map((row) => [`${row.percent}% of patients`, ([, key]) => row[key] === null ? "not reached" : formatDuration(row[key]), "number"])]),
+    ...unspentShare > 1e-12 ? [createGrantNotice(policy.histogram, unspentShare)] : [],
   ];
 }
 
 // drawStudies applies the filter to the studies and to their refusals.
-function drawStudies() {
+function drawStudies(studies) {
   const filter = findElement("filter").value.trim().toLowerCase();
-  const getAge = (unixMs) => unixMs && Math.max(1, Math.round((snapshot.time_unix_ms - unixMs) / 1000));
-  const matches = snapshot.studies
-    ?.filter((study) => `${study.name} ${study.owner} ${study.stage}`.toLowerCase().includes(filter))
-    .map((study) => ({ ...study, model_age_s: getAge(study.model_time_unix_ms) }));
-  const focusedField = document.querySelector("#studies button:focus")?.value;
+  const matches = studies?.filter((study) =>
+    [study.name, study.project, study.owner, study.stage, study.is_stalled ? "stalled" : ""].join(" ").toLowerCase().includes(filter));
   drawSection("studies", matches, () => {
     if (matches.length === 0) return createNotice(filter ? "No study matches the filter." : "No study exists.");
-    return createStudies(matches, studyOrder, Boolean(snapshot.overhead));
+    return createStudies(matches, studyOrder, Boolean(snapshot.overhead), getSpentHeading());
   }, [filter, studyOrder]);
-  if (focusedField) document.querySelector(`#studies button[value=${focusedField}]`)?.focus({ preventScroll: true });
   const names = new Set(matches?.map((study) => study.name));
   drawSection("refusals", snapshot.refusals?.filter((refusal) => names.has(refusal.study)), createRefusals);
 }
@@ -95,7 +116,7 @@ function changeStudyOrder({ target }) {
   const isNumber = target.matches(".number button");
   studyOrder.isDescending = target.value === studyOrder.field ? !studyOrder.isDescending : isNumber;
   studyOrder.field = target.value;
-  drawStudies();
+  drawSections();
 }
 
 const createNextStep = (step) => [createElement("p", {}, step.text), createElement("code", {}, step.command)];
@@ -115,23 +136,11 @@ const createGroups = (groups) => createTable(groups, [
   ["Reservations", (group) => group.leader_node_id ? formatCount(group.reservation_count) : "–", "number"],
 ]);
 
-// listServers returns the ledger nodes, aggregators and trustee processes, with the failed ones first.
-function listServers({ nodes, aggregators, trustees }) {
-  const servers = [
-    ...nodes.map((node) => ({
-      name: `node ${node.id}`, address: node.address, state: node.reachable ? node.state : "failed",
-      role: `ledger${node.zone ? ` in ${node.zone}` : ""}, leads ${node.leader_count} of ${node.replica_count}`,
-    })),
-    ...aggregators.map((aggregator) => ({ ...aggregator, role: "aggregator" })),
-    ...trustees.map((trustee) => ({ ...trustee, role: "trustee" })),
-  ];
-  return servers.sort((first, second) => (second.state === "failed") - (first.state === "failed"));
-}
-
 const createServers = (servers) => createTable(servers, [
   ["Server", (server) => server.name],
   ["State", ({ state }) => createBadge({ failed: "bad", up: "good", active: "good" }[state] ?? "muted", state)],
-  ["Address", (server) => [createText("", server.address), " ", createText("muted role", server.role)], "wrap"],
+  ["Address", (server) => [createText("", server.address), " ", createText("muted role", server.role),
+    ...server.last_seen_unix_ms ? [" ", createText("muted role", `· last seen ${formatTime(server.last_seen_unix_ms)}`)] : []], "wrap"],
 ]);
 
 // drawStatus sets the header's badge and the alerts. Each alert is [class, text].
@@ -161,33 +170,66 @@ function markStale(reason = "'pomona dashboard' does not answer, so this page is
   drawStatus(createBadge("bad", "Out of date"), [["error", reason]], true);
 }
 
-// drawSections leaves the status alone, so that using a control cannot make a stale page look live.
+// drawSections leaves the status alone, so that using a control cannot make a stale page look live. The overview and a
+// study's page differ only in the sections for which their snapshots have data.
 function drawSections() {
   if (!snapshot) return;
-  const { health } = snapshot, allowanceSettings = [findElement("policy").value, snapshot.allowance_time_unix_ms];
-  drawSummary(snapshot);
+  const policyIndex = drawPolicies(snapshot), policy = snapshot.policies?.[policyIndex], nowUnixMs = snapshot.time_unix_ms;
+  const studies = snapshot.studies?.map((study) => addDerivedFields(study, nowUnixMs, policyIndex));
+  const study = snapshot.study && addDerivedFields(snapshot.study, nowUnixMs, policyIndex);
+  const tiles = study ? listStudyTiles(study, getSpentHeading()) : listOverviewTiles(snapshot);
+  findElement("summary").replaceChildren(...tiles.map(createTile));
+
+  drawSection("study-heading", getStudyName() && (study ?? { name: getStudyName() }), createStudyHeading);
+  drawSection("metrics", study, createMetrics);
+  drawSection("attempts", study?.attempts.length > 0 && study.attempts, createAttempts);
+
+  const unspentShare = sumValues(studies ?? [], (study) => hasEnded(study) ? 0 : Math.max(0, (study.grant_share ?? 0) - (study.spent_share ?? 0)));
+  const allowance = snapshot.allowance && { policy: snapshot.allowance.find(({ name }) => name === policy?.name), unspentShare };
   drawSection("next-step", snapshot.next_step, createNextStep);
   drawSection("overhead", snapshot.overhead, createOverhead);
-  drawSection("allowance", snapshot.allowance, createAllowance, allowanceSettings);
-  drawStudies();
-  drawSection("groups", health?.groups, createGroups);
-  drawSection("servers", health && listServers(health), createServers);
+  drawSection("allowance", allowance, createAllowance, snapshot.allowance_time_unix_ms);
+  drawStudies(studies);
+  drawSection("projects", policy && snapshot.projects, (projects) => createProjects(projects, policyIndex, getSpentHeading()), policyIndex);
+  const hasQueue = snapshot.queue && (snapshot.queue.length > 0 || policy?.pool_share !== undefined);
+  drawSection("queue", hasQueue && snapshot.queue, (queue) => createQueue(queue, policy, policyIndex, nowUnixMs), [policy, nowUnixMs]);
+  drawSection("groups", snapshot.health?.groups, createGroups);
+  drawSection("servers", snapshot.servers, createServers);
 }
 
-// getToken moves a token from the URL to this tab's storage, so that a shared screen does not show it.
+// getToken moves a token from the URL to the origin's storage, so that a shared screen does not show it, and a link that
+// is opened in another tab works. The token is worthless once its process has ended.
 function getToken() {
   if (location.hash) {
-    sessionStorage.setItem("token", location.hash.slice(1));
-    history.replaceState(null, "", location.pathname);
+    localStorage.setItem("token", location.hash.slice(1));
+    history.replaceState(null, "", location.pathname + location.search);
   }
-  return sessionStorage.getItem("token");
+  return localStorage.getItem("token");
 }
 
+// followLink changes the page without loading it, which keeps the filter, the order and the policy.
+function followLink(event) {
+  const link = event.target.closest("a");
+  if (!link || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
+  event.preventDefault();
+  history.pushState(null, "", link.href);
+  changePage();
+}
+
+function changePage() {
+  snapshot &&= { policies: snapshot.policies };
+  drawSections();
+  endPollDelay?.();
+}
+
+// refreshSnapshot repeats its request if the page has changed meanwhile.
 async function refreshSnapshot() {
+  const query = location.search;
   try {
     const headers = { Authorization: `Bearer ${getToken()}` };
-    const response = await fetch("api/snapshot", { headers, signal: AbortSignal.timeout(requestTimeoutMs) });
+    const response = await fetch(`api/snapshot${query}`, { headers, signal: AbortSignal.timeout(requestTimeoutMs) });
     const body = await response.text();
+    if (query !== location.search) return refreshSnapshot();
     clearTimeout(staleTimer);
     if (!response.ok) return markStale(body);
     snapshot = JSON.parse(body);
@@ -206,14 +248,19 @@ function startStaleTimer() {
 }
 
 findElement("filter").addEventListener("input", drawSections);
-findElement("policy").addEventListener("change", drawSections);
+findElement("policy").addEventListener("change", ({ target }) => {
+  selectedPolicyName = snapshot.policies[target.selectedIndex].name;
+  drawSections();
+});
+addEventListener("click", followLink);
+addEventListener("popstate", changePage);
 findElement("studies").addEventListener("click", changeStudyOrder);
 addEventListener("resize", drawSections);
 startStaleTimer();
 while (true) {
   if (!snapshot || !document.hidden) await refreshSnapshot();
   await new Promise((resolve) => {
-    document.onvisibilitychange = resolve;
+    document.onvisibilitychange = endPollDelay = resolve;
     setTimeout(resolve, pollIntervalMs);
   });
 }

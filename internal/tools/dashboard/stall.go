@@ -1,0 +1,97 @@
+package dashboard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+)
+
+// stallMargin covers a round's overhead and the takeover of its lease.
+const stallMargin = 15 * time.Second
+
+const (
+	causeUnassigned = "no aggregator runs it"
+	causeUnreleased = "its round is charged, but the aggregator and the trustees have not unmasked it"
+	// An aggregator opens an attempt only while some client waits for one.
+	causeNoTrainer = "no attempt opens, probably because no hospital has approved it and runs its trainer"
+	causeNoModel   = "its attempts end without a model"
+)
+
+// progress has the times at which snapshots first showed a study's current values. They stand in for the times of attempts
+// that do not exist, or that the viewer may not read.
+type progress struct {
+	roundTime, attemptTime time.Time
+	// resumeTime is when the state last changed, and zero if no snapshot has shown another.
+	resumeTime time.Time
+}
+
+// recordChanges takes a nil previous for a study's first snapshot.
+func (progress *progress) recordChanges(previous, study *pomonav1.Study, now time.Time) {
+	if previous.GetCurrentRound() != study.GetCurrentRound() {
+		progress.roundTime, progress.attemptTime = now, now
+	}
+	if previous.GetLatestAttempt() != study.GetLatestAttempt() {
+		progress.attemptTime = now
+	}
+	if previous != nil && previous.GetState() != study.GetState() {
+		progress.resumeTime = now
+	}
+}
+
+// findRoundStart returns when the current round could first have opened, as far as that is known.
+func (history *history) findRoundStart(row *studyRow) time.Time {
+	round, start := history.study.GetCurrentRound(), history.progress.roundTime
+	if history.latestRelease != nil && history.latestRelease.GetAttempt().GetRound()+1 == round {
+		start = time.UnixMilli(row.ModelTimeUnixMs)
+	} else if index := slices.IndexFunc(history.outcomes, func(outcome *pomonav1.Outcome) bool {
+		return outcome.GetAttempt().GetRound() == round
+	}); index >= 0 {
+		start = time.UnixMilli(history.outcomes[index].GetOpenTimeUnixMs())
+	}
+	return slices.MaxFunc([]time.Time{start, history.progress.resumeTime, history.spec.GetStartTime().AsTime()}, time.Time.Compare)
+}
+
+// explainDelay sets the Reason of a running study that has not started or has failed since its last model. If its next
+// model is overdue, it also sets IsStalled, and adds the first of the cluster's roundProblems.
+func (history *history) explainDelay(row *studyRow, now time.Time, roundProblems []string) {
+	study := history.study
+	if !history.isRunning() && !study.GetReleasePending() {
+		return
+	}
+	if startTime := history.spec.GetStartTime().AsTime(); now.Before(startTime) {
+		row.Reason = "its start_time is " + startTime.Format(time.RFC3339)
+		return
+	}
+	// A researcher sees no timings, so their last model's time is one upload_timeout early.
+	timeout := history.spec.GetPeriod().AsDuration() + 2*history.spec.GetUploadTimeout().AsDuration() + stallMargin
+	row.IsStalled = now.Sub(history.findRoundStart(row)) > timeout
+
+	failure, attemptTime := study.GetFailureReason(), history.progress.attemptTime
+	if count := len(history.outcomes); count > 0 {
+		latest := history.outcomes[count-1]
+		if attemptTime = time.UnixMilli(latest.GetOpenTimeUnixMs()); latest.GetState() != stateReleased {
+			failure = cmp.Or(latest.GetReason(), failure)
+		}
+	}
+	isUndecided := study.GetUndecidedState() != pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED
+	hasNeverOpened := study.GetCurrentRound() == 1 && study.GetLatestAttempt() == 0
+	switch {
+	case !row.IsStalled && !hasNeverOpened:
+		row.Reason = cmp.Or(row.Reason, failure)
+	case study.GetAggregatorName() == "":
+		row.Reason = causeUnassigned
+	case study.GetReleasePending():
+		row.Reason = causeUnreleased
+	case !isUndecided && (study.GetLatestAttempt() == 0 || now.Sub(attemptTime) > timeout):
+		if row.Reason = causeNoTrainer; len(roundProblems) > 0 {
+			row.Reason = "no attempt opens"
+		}
+	default:
+		row.Reason = cmp.Or(failure, causeNoModel)
+	}
+	if row.IsStalled && len(roundProblems) > 0 {
+		row.Reason += "; " + roundProblems[0]
+	}
+}

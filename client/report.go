@@ -11,7 +11,8 @@ import (
 
 // StudyReport is what a publication of a study's results needs.
 type StudyReport struct {
-	// Study has the fraction of the cohort that was denied, in PeakDeniedPercent.
+	// Study has the fraction of the cohort that was denied, in PeakDeniedPercent. The true one may be higher
+	// unless MeasuredRoundCount covers every charged round.
 	Study *pomonav1.Study
 	// Epsilon at Delta covers every charged round, under Assumptions. Order is the Rényi order that gives it.
 	Epsilon, Delta float64

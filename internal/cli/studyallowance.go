@@ -17,8 +17,8 @@ type studyAllowance struct {
 	Project string `json:"project,omitempty"`
 	// queueEntry is set by addQueueEntry.
 	queueEntry
-	// DeniedFraction is of the latest attempt, rounded up to a step. It is absent until an attempt has reserved.
-	DeniedFraction    float64 `json:"denied_fraction,omitempty"`
+	// denial is of the latest attempt.
+	denial
 	MaxDeniedFraction float64 `json:"max_denied_fraction,omitempty"`
 	FailureReason     string  `json:"failure_reason,omitempty"`
 	study             *pomonav1.Study
@@ -27,7 +27,7 @@ type studyAllowance struct {
 func newStudyAllowance(study *pomonav1.Study) studyAllowance {
 	return studyAllowance{
 		Project: study.GetProject(), FailureReason: study.GetFailureReason(), study: study,
-		DeniedFraction: float64(study.GetDeniedPercent()) / 100, MaxDeniedFraction: float64(study.GetMaxDeniedPercent()) / 100,
+		denial: newDenial(study.GetDeniedPercent(), study.GetIsDeniedPercentComplete()), MaxDeniedFraction: float64(study.GetMaxDeniedPercent()) / 100,
 	}
 }
 
@@ -46,17 +46,35 @@ func (allowance *studyAllowance) addQueueEntry(ctx context.Context, session *ses
 	}
 }
 
-func formatDeniedPercent(percent uint32) string {
-	return fmt.Sprintf("%d%% to %d%% of the cohort", percent-studyspec.DeniedPercentStep, percent)
+// denial is the step that contains the fraction of a cohort that was denied for lack of allowance. A bound is null if it is
+// unknown. The upper one is unknown if a process of version 3 may have left patients out without reporting them.
+type denial struct {
+	MinDeniedFraction *float64 `json:"min_denied_fraction"`
+	DeniedFraction    *float64 `json:"denied_fraction"`
+	// text is empty if nothing was measured.
+	text string
+}
+
+// newDenial takes a percent of zero if nothing was measured.
+func newDenial(percent uint32, isComplete bool) denial {
+	if percent == 0 {
+		return denial{}
+	}
+	minPercent := percent - studyspec.DeniedPercentStep
+	minFraction := new(float64(minPercent) / 100)
+	if !isComplete {
+		return denial{minFraction, nil, fmt.Sprintf("%d%% or more of the cohort (not fully measured)", minPercent)}
+	}
+	return denial{minFraction, new(float64(percent) / 100), fmt.Sprintf("%d%% to %d%% of the cohort", minPercent, percent)}
 }
 
 // formatAdvice returns the owner's next step if max_denied_fraction has paused the study, and otherwise "".
 func (allowance studyAllowance) formatAdvice() string {
-	if allowance.study.GetStateReason() != decision.DepletedReason || allowance.DeniedFraction == 0 {
+	if allowance.study.GetStateReason() != decision.DepletedReason || allowance.study.GetDeniedPercent() == 0 {
 		return ""
 	}
 	return fmt.Sprintf("The attempt was not charged. The denied patients are probably the most studied ones, so a result without them may be biased. "+
-		"To accept that, run: pomona study resume %s --max-denied-fraction %v", allowance.study.GetName(), allowance.DeniedFraction)
+		"To accept that, run: pomona study resume %s --max-denied-fraction %v", allowance.study.GetName(), float64(allowance.study.GetDeniedPercent())/100)
 }
 
 func (allowance studyAllowance) printText(writer io.Writer) {
@@ -66,8 +84,8 @@ func (allowance studyAllowance) printText(writer io.Writer) {
 	if allowance.QueuePosition > 0 {
 		fmt.Fprintf(writer, "Expected start:\t%s\n", allowance.formatStart())
 	}
-	if percent := allowance.study.GetDeniedPercent(); percent > 0 {
-		fmt.Fprintf(writer, "Denied:\t%s, for lack of allowance\n", formatDeniedPercent(percent))
+	if allowance.denial.text != "" {
+		fmt.Fprintf(writer, "Denied:\t%s, for lack of allowance\n", allowance.denial.text)
 	}
 	if allowance.MaxDeniedFraction > 0 {
 		fmt.Fprintf(writer, "Max denied fraction:\t%v\n", allowance.MaxDeniedFraction)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/audit"
 )
@@ -26,11 +25,11 @@ type reportResult struct {
 	PlannedEpsilon    float64 `json:"planned_epsilon"`
 	ChargedRoundCount uint64  `json:"charged_round_count"`
 	RoundCount        uint64  `json:"round_count"`
-	// DeniedFraction is null if no charged round has measured it.
-	DeniedFraction *float64 `json:"denied_fraction"`
-	Assumptions    []string `json:"assumptions"`
-	ModelVersion   uint64   `json:"model_version"`
-	ModelSHA256    string   `json:"model_sha256,omitempty"`
+	// denial is of the charged round that denied the most.
+	denial
+	Assumptions  []string `json:"assumptions"`
+	ModelVersion uint64   `json:"model_version"`
+	ModelSHA256  string   `json:"model_sha256,omitempty"`
 	// Receipt is as "audit receipt" prints it, and null for version 0.
 	Receipt json.RawMessage `json:"receipt"`
 }
@@ -58,7 +57,7 @@ denied for lack of allowance, in steps of 5%, and the receipt of the latest mode
 			if err != nil {
 				return err
 			}
-			return app.printResult(result, func(writer io.Writer) { result.printText(writer, report.Study) })
+			return app.printResult(result, result.printText)
 		}),
 	}
 	command.Flags().Float64Var(&delta, "delta", defaultStudyDelta, "delta `D` at which epsilon is stated")
@@ -75,9 +74,7 @@ func newReportResult(report *client.StudyReport) (*reportResult, error) {
 		Epsilon: report.Epsilon, Delta: report.Delta, Order: report.Order, PlannedEpsilon: report.PlannedEpsilon,
 		ChargedRoundCount: study.ChargedRoundCount, RoundCount: study.RoundCount, Assumptions: report.Assumptions,
 		ModelVersion: study.LatestVersion, ModelSHA256: hex.EncodeToString(report.Receipt.GetModelSha256()),
-	}
-	if percent := report.Study.GetPeakDeniedPercent(); percent > 0 {
-		result.DeniedFraction = new(float64(percent) / 100)
+		denial: newDenial(report.Study.GetPeakDeniedPercent(), report.Study.GetMeasuredRoundCount() >= study.ChargedRoundCount),
 	}
 	if report.Receipt != nil {
 		var line bytes.Buffer
@@ -87,12 +84,12 @@ func newReportResult(report *client.StudyReport) (*reportResult, error) {
 	return result, err
 }
 
-func (result *reportResult) printText(writer io.Writer, study *pomonav1.Study) {
+func (result *reportResult) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Study:\t%s\nHash:\t%s\nState:\t%s\nRounds:\t%d of %d\n",
 		result.Name, result.Hash, result.State, result.ChargedRoundCount, result.RoundCount)
 	fmt.Fprintf(writer, "Guarantee:\t(epsilon = %s, delta = %v)-differential privacy for each patient\n", formatUpperBound(result.Epsilon), result.Delta)
-	if result.DeniedFraction != nil {
-		fmt.Fprintf(writer, "Denied:\t%s for lack of allowance, in the round that denied the most\n", formatDeniedPercent(study.GetPeakDeniedPercent()))
+	if result.denial.text != "" {
+		fmt.Fprintf(writer, "Denied:\t%s for lack of allowance, in the round that denied the most\n", result.denial.text)
 	} else {
 		fmt.Fprintln(writer, "Denied:\tnot measured")
 	}

@@ -37,7 +37,9 @@ The command ends when the study does: with exit code 0 if it is complete, and 1 
   pomona study watch heart --from-round 100 --once --json`,
 		Args: requireArguments("NAME"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
-			watcher := &studyWatcher{app: app, session: session, name: arguments[0], nextRound: firstRound, printedPercent: studyspec.DeniedPercentStep}
+			watcher := &studyWatcher{
+				app: app, session: session, name: arguments[0], nextRound: firstRound, printedDenial: newDenial(studyspec.DeniedPercentStep, true).text,
+			}
 			for hasConnected := false; ; hasConnected = true {
 				study, err := watcher.printNewEvents(ctx)
 				switch {
@@ -70,8 +72,8 @@ type studyWatcher struct {
 	nextRound    uint64
 	nextAttempt  uint32
 	printedState string
-	// printedPercent starts at the first step, which needs no line of its own.
-	printedPercent uint32
+	// printedDenial starts at the first step, which needs no line of its own.
+	printedDenial string
 	// hasPrintedNote limits the note on reading an evaluation to the first one.
 	hasPrintedNote bool
 }
@@ -112,9 +114,9 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 	if err := watcher.printEndedAttempts(ctx, study.RoundCount); err != nil {
 		return nil, err
 	}
-	percent := response.GetStudy().GetDeniedPercent()
-	if state := study.formatState(); state != watcher.printedState || percent != 0 && percent != watcher.printedPercent {
-		watcher.printedState, watcher.printedPercent = state, cmp.Or(percent, watcher.printedPercent)
+	denialText := study.denial.text
+	if state := study.formatState(); state != watcher.printedState || denialText != "" && denialText != watcher.printedDenial {
+		watcher.printedState, watcher.printedDenial = state, cmp.Or(denialText, watcher.printedDenial)
 		study.addQueueEntry(ctx, watcher.session)
 		if study.studyEpsilons, err = computeStudyEpsilons(response.GetStudy(), study.spec); err != nil {
 			return nil, err
@@ -134,8 +136,8 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 		if advice := study.formatAdvice(); advice != "" {
 			line += "\n" + advice
 		}
-		if percent != 0 {
-			line = "Denied for lack of allowance: " + formatDeniedPercent(percent) + ".\n" + line
+		if denialText != "" {
+			line = "Denied for lack of allowance: " + denialText + ".\n" + line
 		}
 		if study.ChargedRoundCount > 0 {
 			line = "Study epsilon: " + study.formatValues() + ".\n" + line

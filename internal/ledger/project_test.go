@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -214,4 +215,33 @@ func TestDeniedPercentCountsOnlyExhaustedPatients(t *testing.T) {
 	if study := f.getStudy("study"); study.PeakDeniedPercent != 15 || study.FailureReason != "" {
 		t.Errorf("study is {%v}, expected peak_denied_percent 15 and no failure_reason", study)
 	}
+}
+
+func TestPauseNamesTheGrantIfTheCeilingHasRoom(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, projectTopology)
+	setCeiling := func(share float64) {
+		testutil.Must(f.operator.UpdatePolicy(f.ctx, &pomonav1.UpdatePolicyRequest{Name: "standard", MaxAllowanceShare: share}))
+	}
+	checkPause := func(requestID uint64, expectedText string) {
+		t.Helper()
+		testutil.Must(f.researcher.SetStudyState(f.ctx, &pomonav1.SetStudyStateRequest{Study: "study", State: pomonav1.StudyState_STUDY_STATE_RUNNING}))
+		_, err := f.aggregator.OpenAttempt(f.ctx, &pomonav1.OpenAttemptRequest{Study: "study", Incarnation: incarnation, RequestId: requestID})
+		if reason := f.getStudy("study").StateReason; err == nil || !strings.Contains(reason, expectedText) {
+			t.Errorf("error is %v and state_reason is %q, expected %q", err, reason, expectedText)
+		}
+	}
+	setCeiling(0.3)
+	f.createProject("heart", 0.4)
+	request := newStudyRequest("study", 10)
+	request.Spec.RoundCount = 2
+	defer f.startStudy(request)()
+	f.runRound("study", 1)
+	checkPause(2, "max_allowance_share")
+	setCeiling(0.9)
+	checkPause(3, "its grant")
+
+	testutil.Must(f.operator.UpdateProject(f.ctx, &pomonav1.UpdateProjectRequest{Name: "heart", Share: 0.6}))
+	testutil.Must(f.researcher.SetStudyState(f.ctx, &pomonav1.SetStudyStateRequest{Study: "study", State: pomonav1.StudyState_STUDY_STATE_RUNNING}))
+	f.openAttempt("study", 4)
 }

@@ -25,7 +25,7 @@ var researcherFieldsByMessage = map[protoreflect.Name]string{
 	"GetModelResponse":     "model weights",
 	"ListModelsResponse":   "models",
 	"GetReceiptResponse":   "receipt",
-	"Study":                "name spec owner state state_reason current_round release_pending latest_version aggregator_name aggregator_address charged_slot latest_attempt undecided_state ceiling_shares allow_noisy_rounds project grant_units is_queued denied_percent peak_denied_percent max_denied_percent failure_reason",
+	"Study":                "name spec owner state state_reason current_round release_pending latest_version aggregator_name aggregator_address charged_slot latest_attempt undecided_state ceiling_shares allow_noisy_rounds project grant_units is_queued denied_percent peak_denied_percent max_denied_percent failure_reason is_denied_percent_complete measured_round_count",
 	"Outcome":              "attempt state reason open_time_unix_ms model_sha256 evaluation",
 	"AttemptID":            "study round attempt",
 	"ModelVersion":         "version sha256 size_bytes pinned evaluation",

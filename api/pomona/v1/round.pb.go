@@ -384,8 +384,10 @@ type ReserveAttemptRequest struct {
 	ExhaustedPatientSet []byte `protobuf:"bytes,90,opt,name=exhausted_patient_set,json=exhaustedPatientSet,proto3" json:"exhausted_patient_set,omitempty"`
 	// The sum of the joins' postponed_patient_count.
 	PostponedPatientCount uint64 `protobuf:"varint,91,opt,name=postponed_patient_count,json=postponedPatientCount,proto3" json:"postponed_patient_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Every join had reports_omissions.
+	HasAllOmissions bool `protobuf:"varint,92,opt,name=has_all_omissions,json=hasAllOmissions,proto3" json:"has_all_omissions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReserveAttemptRequest) Reset() {
@@ -444,6 +446,13 @@ func (x *ReserveAttemptRequest) GetPostponedPatientCount() uint64 {
 		return x.PostponedPatientCount
 	}
 	return 0
+}
+
+func (x *ReserveAttemptRequest) GetHasAllOmissions() bool {
+	if x != nil {
+		return x.HasAllOmissions
+	}
+	return false
 }
 
 type ReserveAttemptResponse struct {
@@ -1488,13 +1497,14 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\x13OpenAttemptResponse\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
-	"\x05model\x18\x03 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\"\xd4\x01\n" +
+	"\x05model\x18\x03 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\"\x80\x02\n" +
 	"\x15ReserveAttemptRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
 	"patientSet\x122\n" +
 	"\x15exhausted_patient_set\x18Z \x01(\fR\x13exhaustedPatientSet\x126\n" +
-	"\x17postponed_patient_count\x18[ \x01(\x04R\x15postponedPatientCount\"y\n" +
+	"\x17postponed_patient_count\x18[ \x01(\x04R\x15postponedPatientCount\x12*\n" +
+	"\x11has_all_omissions\x18\\ \x01(\bR\x0fhasAllOmissions\"y\n" +
 	"\x16ReserveAttemptResponse\x120\n" +
 	"\x14admitted_patient_set\x18\x01 \x01(\fR\x12admittedPatientSet\x12-\n" +
 	"\x12unavailable_shards\x18\x02 \x03(\rR\x11unavailableShards\"\x96\x01\n" +

@@ -877,8 +877,14 @@ type Study struct {
 	MaxDeniedPercent uint32 `protobuf:"varint,95,opt,name=max_denied_percent,json=maxDeniedPercent,proto3" json:"max_denied_percent,omitempty"`
 	// Why the latest attempt ended uncharged, unless a round has been charged since.
 	FailureReason string `protobuf:"bytes,96,opt,name=failure_reason,json=failureReason,proto3" json:"failure_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Every client of the latest attempt reported the patients whom it left out.
+	// Otherwise the true percentage may be higher than denied_percent.
+	IsDeniedPercentComplete bool `protobuf:"varint,97,opt,name=is_denied_percent_complete,json=isDeniedPercentComplete,proto3" json:"is_denied_percent_complete,omitempty"`
+	// The charged rounds whose denied_percent was complete. Unless that is all of
+	// them, the true percentage may be higher than peak_denied_percent.
+	MeasuredRoundCount uint64 `protobuf:"varint,98,opt,name=measured_round_count,json=measuredRoundCount,proto3" json:"measured_round_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
@@ -1098,6 +1104,20 @@ func (x *Study) GetFailureReason() string {
 		return x.FailureReason
 	}
 	return ""
+}
+
+func (x *Study) GetIsDeniedPercentComplete() bool {
+	if x != nil {
+		return x.IsDeniedPercentComplete
+	}
+	return false
+}
+
+func (x *Study) GetMeasuredRoundCount() uint64 {
+	if x != nil {
+		return x.MeasuredRoundCount
+	}
+	return 0
 }
 
 // NoiseCheck is what the check for rounds of nearly pure noise keeps between
@@ -2361,7 +2381,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x05beta2\x18\x02 \x01(\x01H\x01R\x05beta2\x88\x01\x01\x12\x18\n" +
 	"\aepsilon\x18\x03 \x01(\x01R\aepsilonB\b\n" +
 	"\x06_beta1B\b\n" +
-	"\x06_beta2\"\xc0\b\n" +
+	"\x06_beta2\"\xaf\t\n" +
 	"\x05Study\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -2393,7 +2413,9 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x0edenied_percent\x18] \x01(\rR\rdeniedPercent\x12.\n" +
 	"\x13peak_denied_percent\x18^ \x01(\rR\x11peakDeniedPercent\x12,\n" +
 	"\x12max_denied_percent\x18_ \x01(\rR\x10maxDeniedPercent\x12%\n" +
-	"\x0efailure_reason\x18` \x01(\tR\rfailureReason\"\x94\x01\n" +
+	"\x0efailure_reason\x18` \x01(\tR\rfailureReason\x12;\n" +
+	"\x1ais_denied_percent_complete\x18a \x01(\bR\x17isDeniedPercentComplete\x120\n" +
+	"\x14measured_round_count\x18b \x01(\x04R\x12measuredRoundCount\"\x94\x01\n" +
 	"\n" +
 	"NoiseCheck\x12,\n" +
 	"\x12peak_patient_count\x18\x01 \x01(\x01R\x10peakPatientCount\x12,\n" +

@@ -79,7 +79,7 @@ func (protocol *Protocol) reserveAttempt(
 
 // sumExhaustion leaves a shard that has not answered out of both sums, so that it moves the fraction in neither direction.
 func sumExhaustion(calls []router.Call, cohort *Cohort) *statev1.Exhaustion {
-	exhaustion := &statev1.Exhaustion{NamedCount: cohort.PostponedCount}
+	exhaustion := &statev1.Exhaustion{NamedCount: cohort.PostponedCount, IsComplete: cohort.HasAllOmissions}
 	var hasAnswered [patient.MaxShardCount]bool
 	for _, call := range calls {
 		if shard := call.GroupID.GetIndex(); call.Err == nil {

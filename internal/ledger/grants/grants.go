@@ -17,11 +17,13 @@ package grants
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
@@ -50,9 +52,35 @@ func (reconciler *Reconciler) proposeForGrant(ctx context.Context, actor string,
 	return result.Grants[0], nil
 }
 
-// RequestGrant returns the grant with which the caller may then create the study.
+// RequestGrant returns the grant with which the caller may then create the study. The ledger's first grant waits until every
+// study of cluster version 3 is adopted, because a project's remainder is too high until then.
 func (reconciler *Reconciler) RequestGrant(ctx context.Context, request *statev1.GrantRequest) (*pomonav1.Grant, error) {
-	return reconciler.proposeForGrant(ctx, request.Owner, &statev1.ProjectCommand{Operation: &statev1.ProjectCommand_RequestGrant{RequestGrant: request}})
+	command := &statev1.ProjectCommand{Operation: &statev1.ProjectCommand_RequestGrant{RequestGrant: request}}
+	request.AssumesAdoption = true
+	grant, err := reconciler.proposeForGrant(ctx, request.Owner, command)
+	if apierror.GetReason(err) != apierror.Stale {
+		return grant, err
+	}
+	if reconciler.checkAdoption(ctx) != nil {
+		// The second check reports what this pass has failed to adopt.
+		_ = reconciler.Reconcile(ctx)
+		if err := reconciler.checkAdoption(ctx); err != nil {
+			return nil, err
+		}
+	}
+	request.AssumesAdoption = false
+	return reconciler.proposeForGrant(ctx, request.Owner, command)
+}
+
+// checkAdoption returns nil if every study has a copy of a grant, which the catalog therefore counts.
+func (reconciler *Reconciler) checkAdoption(ctx context.Context) error {
+	for index, listing := range reconciler.listOpenStudies(ctx) {
+		if listing == nil || slices.ContainsFunc(listing.OpenStudies, func(study *statev1.OpenStudy) bool { return study.Grant == nil }) {
+			return apierror.New(apierror.Unavailable,
+				"the projects do not count the existing studies of decision group %d yet: repeat the call when that group is available", index)
+		}
+	}
+	return nil
 }
 
 // CopyGrant returns what a decision group stores of grant.

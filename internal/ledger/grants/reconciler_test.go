@@ -302,3 +302,43 @@ func TestClosedGrantReturnsWithoutATimeout(t *testing.T) {
 		t.Errorf("%d grants are open, expected none", grantCount)
 	}
 }
+
+func TestNoGrantPrecedesTheAdoptionOfExistingStudies(t *testing.T) {
+	for seed := range uint64(50) {
+		ledger := newLedger(seed)
+		for number := range 3 {
+			ledger.createStudy(fmt.Sprint("old-", number), false)
+		}
+		ledger.lossRate = 0.1 * float64(seed%4)
+		for range 5 {
+			ledger.createStudy("refused", true)
+		}
+		if liveCount := ledger.converge(t); liveCount != 3 {
+			t.Fatalf("seed %d: %d studies are live, expected the 3 that fill the project's share", seed, liveCount)
+		}
+	}
+}
+
+func TestAdoptionIsCheckedOnlyOnce(t *testing.T) {
+	ledger := newLedger(1)
+	request := func(id uint64) error {
+		_, err := ledger.reconciler.RequestGrant(t.Context(), &statev1.GrantRequest{Id: id, Study: fmt.Sprint("study-", id), Owner: owner})
+		return err
+	}
+	ledger.reconciler.Groups = &decisionOutage{ledger}
+	if err := request(1); apierror.GetReason(err) != apierror.Unavailable {
+		t.Fatalf("the first request returned %v while the decision groups were down, expected UNAVAILABLE", err)
+	}
+	ledger.reconciler.Groups = ledger
+	testutil.RequireNoError(t, request(1))
+	ledger.restoreGroups(true)
+	ledger.reconciler.Groups = &decisionOutage{ledger}
+	testutil.RequireNoError(t, request(2))
+}
+
+// decisionOutage answers no query of a decision group.
+type decisionOutage struct{ *ledger }
+
+func (*decisionOutage) QueryDecisions(context.Context, sharding.GroupID, *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
+	return nil, apierror.New(apierror.Unavailable, "down")
+}

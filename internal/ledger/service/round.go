@@ -150,7 +150,7 @@ func (service *Service) ReserveAttempt(
 	if err != nil {
 		return nil, err
 	}
-	cohort.PostponedCount = min(request.PostponedPatientCount, math.MaxUint32)
+	cohort.PostponedCount, cohort.HasAllOmissions = min(request.PostponedPatientCount, math.MaxUint32), request.HasAllOmissions
 	if cohort.Exhausted, err = parseSet("exhausted_patient_set", request.ExhaustedPatientSet); err != nil {
 		return nil, err
 	}

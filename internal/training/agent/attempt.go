@@ -281,6 +281,7 @@ func (attempt *Attempt) sendJoin(
 	request := &pomonav1.JoinRequest{Attempt: attempt.GetID(), JoinNonce: nonce[:], KeyId: key.public.ID[:], PatientList: patientList}
 	request.HasNoEvaluationPatient = attempt.IsEvaluation() && len(patientList) == 0
 	request.ExhaustedPatientList, request.PostponedPatientCount = omissions.ExhaustedPatientList, omissions.PostponedPatientCount
+	request.ReportsOmissions = true
 	if _, wasSent := key.recipients.LoadOrStore(attempt.announcement.holder.address, nil); !wasSent {
 		request.SignedKey = key.public.Signed
 	}

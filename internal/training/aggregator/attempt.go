@@ -78,6 +78,8 @@ type member struct {
 	exhausted *patientList
 	// postponedCount is the number that it has left out for any other reason.
 	postponedCount uint32
+	// reportsOmissions is false for an agent of version 3, which states neither.
+	reportsOmissions bool
 	// uploadLock holds a value while an upload of this client is being read.
 	uploadLock chan struct{}
 }

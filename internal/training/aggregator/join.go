@@ -143,6 +143,7 @@ func (aggregator *aggregator) addJoin(
 			patients:                patients,
 			exhausted:               exhausted,
 			postponedCount:          request.GetPostponedPatientCount(),
+			reportsOmissions:        request.GetReportsOmissions(),
 			uploadLock:              make(chan struct{}, 1),
 		},
 	)

@@ -105,6 +105,12 @@ func testDropouts(t *testing.T, cluster *testCluster) {
 	}
 	study.waitForSpend("shared", sharedUnits)
 	study.waitForSpend("exhausted", exhaustedUnits)
+
+	// These joins lack reports_omissions, as those of version 3 do.
+	stored := requireValue(cluster.admin.GetStudy(t.Context(), &pomonav1.GetStudyRequest{Study: "dropouts"}))(t).GetStudy()
+	if stored.GetPeakDeniedPercent() != 10 || stored.GetIsDeniedPercentComplete() || stored.GetMeasuredRoundCount() != 0 {
+		t.Errorf("study is {%v}, expected an incomplete peak_denied_percent of 10", stored)
+	}
 }
 
 func testReplays(t *testing.T, cluster *testCluster) {

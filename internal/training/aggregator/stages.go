@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -206,6 +207,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	defer cancel()
 	reserved, err := runner.aggregator.ledger.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{
 		Attempt: attempt.id, PatientSet: patient.EncodeSet(named), ExhaustedPatientSet: exhaustedSet, PostponedPatientCount: postponedCount,
+		HasAllOmissions: !slices.ContainsFunc(members, func(member *member) bool { return !member.reportsOmissions }),
 	})
 	if err != nil {
 		return fmt.Errorf("reserve: %w", err)

@@ -5068,9 +5068,11 @@ type StudyRecord struct {
 	PeakDeniedPercent uint32 `protobuf:"varint,91,opt,name=peak_denied_percent,json=peakDeniedPercent,proto3" json:"peak_denied_percent,omitempty"`
 	FailureReason     string `protobuf:"bytes,92,opt,name=failure_reason,json=failureReason,proto3" json:"failure_reason,omitempty"`
 	// If not zero, replaces definition.max_denied_percent.
-	AcceptedDeniedPercent uint32 `protobuf:"varint,93,opt,name=accepted_denied_percent,json=acceptedDeniedPercent,proto3" json:"accepted_denied_percent,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	AcceptedDeniedPercent   uint32 `protobuf:"varint,93,opt,name=accepted_denied_percent,json=acceptedDeniedPercent,proto3" json:"accepted_denied_percent,omitempty"`
+	IsDeniedPercentComplete bool   `protobuf:"varint,94,opt,name=is_denied_percent_complete,json=isDeniedPercentComplete,proto3" json:"is_denied_percent_complete,omitempty"`
+	MeasuredRoundCount      uint64 `protobuf:"varint,95,opt,name=measured_round_count,json=measuredRoundCount,proto3" json:"measured_round_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *StudyRecord) Reset() {
@@ -5295,6 +5297,20 @@ func (x *StudyRecord) GetFailureReason() string {
 func (x *StudyRecord) GetAcceptedDeniedPercent() uint32 {
 	if x != nil {
 		return x.AcceptedDeniedPercent
+	}
+	return 0
+}
+
+func (x *StudyRecord) GetIsDeniedPercentComplete() bool {
+	if x != nil {
+		return x.IsDeniedPercentComplete
+	}
+	return false
+}
+
+func (x *StudyRecord) GetMeasuredRoundCount() uint64 {
+	if x != nil {
+		return x.MeasuredRoundCount
 	}
 	return 0
 }
@@ -6035,8 +6051,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"deadlineMs\x12\x1a\n" +
 	"\breceived\x18\x03 \x03(\bR\breceived\x12!\n" +
 	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\x12\x16\n" +
-	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\xaa\n" +
-	"\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\x99\v\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +
@@ -6070,7 +6085,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0edenied_percent\x18Z \x01(\rR\rdeniedPercent\x12.\n" +
 	"\x13peak_denied_percent\x18[ \x01(\rR\x11peakDeniedPercent\x12%\n" +
 	"\x0efailure_reason\x18\\ \x01(\tR\rfailureReason\x126\n" +
-	"\x17accepted_denied_percent\x18] \x01(\rR\x15acceptedDeniedPercent\"\xba\x02\n" +
+	"\x17accepted_denied_percent\x18] \x01(\rR\x15acceptedDeniedPercent\x12;\n" +
+	"\x1ais_denied_percent_complete\x18^ \x01(\bR\x17isDeniedPercentComplete\x120\n" +
+	"\x14measured_round_count\x18_ \x01(\x04R\x12measuredRoundCount\"\xba\x02\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +

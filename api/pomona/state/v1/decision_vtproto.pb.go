@@ -5699,6 +5699,25 @@ func (m *StudyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuredRoundCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredRoundCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.IsDeniedPercentComplete {
+		i--
+		if m.IsDeniedPercentComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.AcceptedDeniedPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedDeniedPercent))
 		i--
@@ -8741,6 +8760,12 @@ func (m *StudyRecord) SizeVT() (n int) {
 	}
 	if m.AcceptedDeniedPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedDeniedPercent))
+	}
+	if m.IsDeniedPercentComplete {
+		n += 3
+	}
+	if m.MeasuredRoundCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredRoundCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22456,6 +22481,45 @@ func (m *StudyRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcceptedDeniedPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeniedPercentComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeniedPercentComplete = bool(v != 0)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredRoundCount", wireType)
+			}
+			m.MeasuredRoundCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeasuredRoundCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -485,8 +485,10 @@ type Exhaustion struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ExhaustedCount uint64                 `protobuf:"varint,1,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
 	NamedCount     uint64                 `protobuf:"varint,2,opt,name=named_count,json=namedCount,proto3" json:"named_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The counts include every patient whom an agent has left out.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Exhaustion) Reset() {
@@ -533,6 +535,13 @@ func (x *Exhaustion) GetNamedCount() uint64 {
 	return 0
 }
 
+func (x *Exhaustion) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_pomona_state_v1_grant_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_grant_proto_rawDesc = "" +
@@ -567,12 +576,14 @@ const file_pomona_state_v1_grant_proto_rawDesc = "" +
 	"\vGrantResult\x12=\n" +
 	"\fopen_studies\x18\x01 \x03(\v2\x1a.pomona.state.v1.OpenStudyR\vopenStudies\x12#\n" +
 	"\rchange_number\x18\x02 \x01(\x04R\fchangeNumber\x12\"\n" +
-	"\ris_study_lost\x18\x03 \x01(\bR\visStudyLost\"V\n" +
+	"\ris_study_lost\x18\x03 \x01(\bR\visStudyLost\"w\n" +
 	"\n" +
 	"Exhaustion\x12'\n" +
 	"\x0fexhausted_count\x18\x01 \x01(\x04R\x0eexhaustedCount\x12\x1f\n" +
 	"\vnamed_count\x18\x02 \x01(\x04R\n" +
-	"namedCountBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"namedCount\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isCompleteBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_grant_proto_rawDescOnce sync.Once

@@ -484,6 +484,16 @@ func (m *Exhaustion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsComplete {
+		i--
+		if m.IsComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.NamedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedCount))
 		i--
@@ -662,6 +672,9 @@ func (m *Exhaustion) SizeVT() (n int) {
 	}
 	if m.NamedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamedCount))
+	}
+	if m.IsComplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1676,6 +1689,26 @@ func (m *Exhaustion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -268,9 +268,12 @@ type GrantRequest struct {
 	// For request_grant: the owner is an operator, who may name any project.
 	IsOperator bool `protobuf:"varint,7,opt,name=is_operator,json=isOperator,proto3" json:"is_operator,omitempty"`
 	// For adopt_grant.
-	IsQueued      bool `protobuf:"varint,8,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsQueued bool `protobuf:"varint,8,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	// For request_grant: the caller has not checked that every study of cluster
+	// version 3 is adopted, so the request needs PoolRecord.has_adopted_studies.
+	AssumesAdoption bool `protobuf:"varint,9,opt,name=assumes_adoption,json=assumesAdoption,proto3" json:"assumes_adoption,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GrantRequest) Reset() {
@@ -355,6 +358,13 @@ func (x *GrantRequest) GetIsOperator() bool {
 func (x *GrantRequest) GetIsQueued() bool {
 	if x != nil {
 		return x.IsQueued
+	}
+	return false
+}
+
+func (x *GrantRequest) GetAssumesAdoption() bool {
+	if x != nil {
+		return x.AssumesAdoption
 	}
 	return false
 }
@@ -767,9 +777,11 @@ type PoolRecord struct {
 	// At that time.
 	AvailableUnits []uint64 `protobuf:"varint,2,rep,packed,name=available_units,json=availableUnits,proto3" json:"available_units,omitempty"`
 	// The number of the latest ProjectChange.
-	ChangeNumber  uint64 `protobuf:"varint,3,opt,name=change_number,json=changeNumber,proto3" json:"change_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangeNumber uint64 `protobuf:"varint,3,opt,name=change_number,json=changeNumber,proto3" json:"change_number,omitempty"`
+	// Set by the first accepted request_grant without assumes_adoption.
+	HasAdoptedStudies bool `protobuf:"varint,4,opt,name=has_adopted_studies,json=hasAdoptedStudies,proto3" json:"has_adopted_studies,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PoolRecord) Reset() {
@@ -823,6 +835,13 @@ func (x *PoolRecord) GetChangeNumber() uint64 {
 	return 0
 }
 
+func (x *PoolRecord) GetHasAdoptedStudies() bool {
+	if x != nil {
+		return x.HasAdoptedStudies
+	}
+	return false
+}
+
 var File_pomona_state_v1_project_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_project_proto_rawDesc = "" +
@@ -844,7 +863,7 @@ const file_pomona_state_v1_project_proto_rawDesc = "" +
 	"\x06owners\x18\x02 \x03(\tR\x06owners\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xd9\x01\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\x84\x02\n" +
 	"\fGrantRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05study\x18\x02 \x01(\tR\x05study\x12\x18\n" +
@@ -855,7 +874,8 @@ const file_pomona_state_v1_project_proto_rawDesc = "" +
 	"specSha256\x12\x1f\n" +
 	"\vis_operator\x18\a \x01(\bR\n" +
 	"isOperator\x12\x1b\n" +
-	"\tis_queued\x18\b \x01(\bR\bisQueued\">\n" +
+	"\tis_queued\x18\b \x01(\bR\bisQueued\x12)\n" +
+	"\x10assumes_adoption\x18\t \x01(\bR\x0fassumesAdoption\">\n" +
 	"\vReturnGrant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vspent_units\x18\x02 \x03(\x04R\n" +
@@ -885,13 +905,14 @@ const file_pomona_state_v1_project_proto_rawDesc = "" +
 	"\x05grant\x18\x01 \x01(\v2\x10.pomona.v1.GrantR\x05grant\x12\x1f\n" +
 	"\vspec_sha256\x18\x02 \x01(\fR\n" +
 	"specSha256\x12!\n" +
-	"\fpooled_units\x18\x03 \x03(\x04R\vpooledUnits\"|\n" +
+	"\fpooled_units\x18\x03 \x03(\x04R\vpooledUnits\"\xac\x01\n" +
 	"\n" +
 	"PoolRecord\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12'\n" +
 	"\x0favailable_units\x18\x02 \x03(\x04R\x0eavailableUnits\x12#\n" +
-	"\rchange_number\x18\x03 \x01(\x04R\fchangeNumberBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"\rchange_number\x18\x03 \x01(\x04R\fchangeNumber\x12.\n" +
+	"\x13has_adopted_studies\x18\x04 \x01(\bR\x11hasAdoptedStudiesBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_project_proto_rawDescOnce sync.Once

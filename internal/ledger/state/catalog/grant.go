@@ -56,6 +56,9 @@ func (catalog *Catalog) requestGrant(request *statev1.GrantRequest, actor string
 	if grant := catalog.findGrant(request.Id); grant != nil {
 		return grant, nil
 	}
+	if request.AssumesAdoption && !catalog.pools.HasAdoptedStudies {
+		return nil, apierror.NewDetail(apierror.Stale, "assumes_adoption is set, and no request has confirmed that the existing studies are adopted")
+	}
 	project, rejection := catalog.selectProject(request.Project, request.Owner)
 	if rejection != nil {
 		return nil, rejection
@@ -79,6 +82,7 @@ func (catalog *Catalog) requestGrant(request *statev1.GrantRequest, actor string
 				request.Study, formatShare(units, policy), policy.Name, name, formatShare(remainingUnits[id], policy))
 		}
 	}
+	catalog.pools.HasAdoptedStudies = true
 	catalog.projects.Set(name, project)
 	record := catalog.newGrantRecord(request, name)
 	if catalog.computeUnlockDurationMs(request.Units, nil) == 0 {

@@ -30,7 +30,7 @@ func (group *Group) pauseIfDepleted(transaction *statev1.TransactionRecord, exha
 	if exhaustion == nil || study == nil {
 		return false
 	}
-	study.DeniedPercent = computeDeniedPercent(exhaustion)
+	study.DeniedPercent, study.IsDeniedPercentComplete = computeDeniedPercent(exhaustion), exhaustion.IsComplete
 	group.saveStudy(study)
 	maxPercent := getMaxDeniedPercent(study)
 	if maxPercent == 0 || study.DeniedPercent <= maxPercent {

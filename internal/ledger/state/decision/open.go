@@ -125,7 +125,7 @@ func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionR
 		costUnits, isExhausted := applySpendLimits(selectRoundCost(study, command), study.SpentUnits,
 			applyGrant(study, command.SpendLimitUnits, len(command.CostUnits)))
 		if isExhausted {
-			group.changeStudyState(study, studyPaused, "another round would exceed max_allowance_share under every policy")
+			group.changeStudyState(study, studyPaused, explainExhaustedLimits(study, command))
 			return rejectNotRunning(study)
 		}
 		study.LatestAttempt++
@@ -146,6 +146,14 @@ func (group *Group) openAttempt(command *statev1.OpenAttempt) *statev1.DecisionR
 		Model:   getLatestModel(study).Metadata,
 	}
 	return result
+}
+
+// explainExhaustedLimits names the grant if the ceilings alone would admit the round, since only the project can help then.
+func explainExhaustedLimits(study *statev1.StudyRecord, command *statev1.OpenAttempt) string {
+	if _, isExhausted := applySpendLimits(selectRoundCost(study, command), study.SpentUnits, command.SpendLimitUnits); isExhausted {
+		return "another round would exceed max_allowance_share under every policy"
+	}
+	return "another round would exceed its grant, which grows only when its project and the pool can pay up to the study's new limit"
 }
 
 // selectRoundCost returns the cost of the study's current round.

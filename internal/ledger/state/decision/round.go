@@ -23,6 +23,9 @@ func (group *Group) recordRoundCommit(study *statev1.StudyRecord, round *statev1
 	}
 	study.CommittedRound, study.SpentUnits, study.ChargedSlot = round, spentUnits, study.Slot
 	study.PeakDeniedPercent, study.FailureReason = max(study.PeakDeniedPercent, study.DeniedPercent), ""
+	if study.IsDeniedPercentComplete {
+		study.MeasuredRoundCount++
+	}
 	if group.hasThirdVersion() {
 		study.PeakRosterClientCount = max(study.PeakRosterClientCount, round.GetRosterClientCount())
 	}

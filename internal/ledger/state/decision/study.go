@@ -226,6 +226,9 @@ func (group *Group) describeStudies(studies ...*statev1.StudyRecord) *statev1.De
 			PeakDeniedPercent: study.PeakDeniedPercent,
 			MaxDeniedPercent:  getMaxDeniedPercent(study),
 			FailureReason:     study.FailureReason,
+
+			IsDeniedPercentComplete: study.IsDeniedPercentComplete,
+			MeasuredRoundCount:      study.MeasuredRoundCount,
 		})
 		describeGrant(study, result.Studies[len(result.Studies)-1])
 	}

@@ -100,6 +100,10 @@ func (service *Service) UpdateProject(ctx context.Context, request *pomonav1.Upd
 	// A study that has just been stopped must not count against a lower share.
 	service.reconcileGrants(ctx)
 	project, err := service.proposeForProject(ctx, &statev1.ProjectCommand{Operation: &statev1.ProjectCommand_UpdateProject{UpdateProject: settings}})
+	if err == nil {
+		// A study that is resumed next must already have the grant that a higher share allows.
+		service.reconcileGrants(ctx)
+	}
 	return &pomonav1.UpdateProjectResponse{Project: project}, err
 }
 

@@ -69,13 +69,13 @@ func TestPageInBrowser(t *testing.T) {
 	checkEqual(t, "URL", page.MustInfo().URL, origin)
 	checkEqual(t, "study, refusal and bar counts",
 		[]int{countElements("#studies tbody tr"), countElements("#refusals tbody tr"), countElements("#allowance rect")},
-		[]int{300, 150, 50})
+		[]int{200, 150, 50})
 	for selector, expected := range map[string]string{
 		"#studies td": hostileText + "-000", "#studies td:nth-child(2)": hostileText, "#studies .badge": "upload", "#refusals bdi": hostileText,
 		"#policy option": hostileText, "#servers td:nth-child(3) span": hostileText,
 		"#servers .role": "ledger in " + hostileText + ", leads 2 of 2", "#studies td:nth-child(4)": "70 of 1,000",
 		"#groups td:nth-child(3)": "1" + "2 · lag 7" + "3 down", "#allowance .good": "14,000,000 patients", "#allowance td:nth-child(3)": "not reached",
-		"#studies td:nth-child(5)": "0.000007", "#studies td:nth-child(6)": "0.0001", "#studies .empty": "852 more. Narrow the filter to see them.",
+		"#studies td:nth-child(5)": "0.000007", "#studies td:nth-child(6)": "0.0001", "#studies .empty": "952 more. Narrow the filter to see them.",
 		"#projects tbody tr": hostileText + hostileText + "152" + "0.00105" + "0.0142" + "0.1",
 		"#queue tbody tr":    hostileText + "-1150" + hostileText + "1" + "0.0001" + "in 3 hours",
 		"#allowance .empty":  "The open studies' grants can still charge one patient 0.0142 of an allowance. Up to 280,000 patients have less left.",

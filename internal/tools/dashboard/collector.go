@@ -50,8 +50,6 @@ type snapshot struct {
 	// Study is set only in the snapshot of one study's page.
 	Study *studyPage `json:"study,omitempty"`
 
-	// roundProblems are those of Problems that prevent rounds.
-	roundProblems []string
 	// hasAllStudies is true if every decision group has listed its studies.
 	hasAllStudies bool
 }
@@ -88,8 +86,10 @@ type collector struct {
 	// reconnect may be nil.
 	reconnect Reconnect
 
-	mutex            sync.Mutex // guards the fields below, and is held while collecting
-	ledger           pomonav1connect.LedgerServiceClient
+	mutex  sync.Mutex // guards the fields below, and is held while collecting
+	ledger pomonav1connect.LedgerServiceClient
+	// isUnreachable is true if the latest snapshot has no health from ledger.
+	isUnreachable    bool
 	latest           *snapshot
 	latestTime       time.Time
 	historiesByStudy map[string]*history
@@ -123,6 +123,7 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 		Viewer: collector.viewer.String(), TimeUnixMs: collector.getTime().UnixMilli(), Problems: []string{}, Warnings: []string{},
 		IsSpendBound: collector.viewer.Role == identity.RoleResearcher,
 	}
+	collector.replaceLedger(ctx)
 	stepCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var running sync.WaitGroup
@@ -132,9 +133,8 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 	listed, err := collector.ledger.ListStudies(stepCtx, &pomonav1.ListStudiesRequest{})
 	running.Wait()
 	collector.servers.updateServers(result)
-	if healthErr != nil {
+	if collector.isUnreachable = healthErr != nil; collector.isUnreachable {
 		result.Problems = append(result.Problems, fmt.Sprintf("the ledger did not report its health: %v", healthErr))
-		collector.replaceLedger(ctx)
 	}
 	if err != nil {
 		result.addWarning("Studies are unavailable: %v", err)
@@ -151,7 +151,7 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 	result.Studies = make([]studyRow, len(histories))
 	for index, history := range histories {
 		row := history.buildRow()
-		history.explainDelay(&row, collector.getTime(), result.roundProblems)
+		history.explainDelay(&row, collector.getTime())
 		row.SpentShares, row.GrantShares = history.computeShares(collector.catalog.policies, result.IsSpendBound)
 		result.Studies[index] = row
 	}
@@ -176,9 +176,9 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 	return result
 }
 
-// replaceLedger switches to the ledger's new addresses, if it has any. Its other servers have then moved too.
+// replaceLedger switches to the new addresses of an unreachable ledger, if it has any. Its other servers have then moved too.
 func (collector *collector) replaceLedger(ctx context.Context) {
-	if collector.reconnect == nil {
+	if !collector.isUnreachable || collector.reconnect == nil {
 		return
 	}
 	if ledger := collector.reconnect(ctx); ledger != nil {
@@ -190,7 +190,7 @@ func (collector *collector) replaceLedger(ctx context.Context) {
 func (collector *collector) readHealth(ctx context.Context, result *snapshot) error {
 	if role := collector.viewer.Role; role != identity.RoleOperator && role != identity.RoleAuditor {
 		readiness, err := collector.ledger.GetReadiness(ctx, &pomonav1.GetReadinessRequest{})
-		result.Problems, result.roundProblems = append(result.Problems, readiness.GetProblems()...), readiness.GetProblems()
+		result.Problems = append(result.Problems, readiness.GetProblems()...)
 		return err
 	}
 	status, err := collector.ledger.GetStatus(ctx, &pomonav1.GetStatusRequest{ProbeAggregators: true})
@@ -198,7 +198,7 @@ func (collector *collector) readHealth(ctx context.Context, result *snapshot) er
 		return err
 	}
 	result.Health = health.NewReport(status)
-	result.Problems, result.roundProblems = append(result.Problems, result.Health.Problems...), result.Health.RoundProblems
+	result.Problems = append(result.Problems, result.Health.Problems...)
 	result.Warnings = append(result.Warnings, result.Health.Warnings...)
 	return nil
 }

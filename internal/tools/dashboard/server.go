@@ -106,7 +106,7 @@ func (server *Server) Serve(ctx context.Context) error {
 		_ = json.NewEncoder(writer).Encode(server.collector.getSnapshot(ctx, request.URL.Query().Get("study")))
 	})
 	httpServer := &http.Server{
-		// A thousand studies are 400 kB of JSON in each poll, often through an SSH tunnel.
+		// A thousand studies are 300 kB of JSON in each poll, often through an SSH tunnel.
 		Handler:        server.guardHandler(gzhttp.GzipHandler(mux)),
 		ReadTimeout:    requestTimeout,
 		WriteTimeout:   requestTimeout,

@@ -54,8 +54,8 @@ func (history *history) findRoundStart(row *studyRow) time.Time {
 }
 
 // explainDelay sets the Reason of a running study that has not started or has failed since its last model. If its next
-// model is overdue, it also sets IsStalled, and adds the first of the cluster's roundProblems.
-func (history *history) explainDelay(row *studyRow, now time.Time, roundProblems []string) {
+// model is overdue, it also sets IsStalled. It does not blame the cluster's problems, because rounds outlast some of them.
+func (history *history) explainDelay(row *studyRow, now time.Time) {
 	study := history.study
 	if !history.isRunning() && !study.GetReleasePending() {
 		return
@@ -85,13 +85,8 @@ func (history *history) explainDelay(row *studyRow, now time.Time, roundProblems
 	case study.GetReleasePending():
 		row.Reason = causeUnreleased
 	case !isUndecided && (study.GetLatestAttempt() == 0 || now.Sub(attemptTime) > timeout):
-		if row.Reason = causeNoTrainer; len(roundProblems) > 0 {
-			row.Reason = "no attempt opens"
-		}
+		row.Reason = causeNoTrainer
 	default:
 		row.Reason = cmp.Or(failure, causeNoModel)
-	}
-	if row.IsStalled && len(roundProblems) > 0 {
-		row.Reason += "; " + roundProblems[0]
 	}
 }

@@ -24,35 +24,33 @@ func TestStalledStudyShowsItsCause(t *testing.T) {
 	for _, testCase := range []struct {
 		name            string
 		change          func(*history)
-		roundProblems   []string
 		expectedStalled bool
 		expectedReason  string
 	}{
-		{"no attempt", func(*history) {}, nil, true, causeNoTrainer},
-		{"no attempt in an outage", func(*history) {}, []string{"shard 1 has no leader"}, true, "no attempt opens; shard 1 has no leader"},
-		{"at the timeout", func(history *history) { history.latestRelease.OpenTimeUnixMs = 1000 }, []string{"shard 1 has no leader"}, false, ""},
-		{"recent failure", func(history *history) { addFailure(history, now) }, nil, true, "too few joined"},
-		{"no attempt since a failure", func(history *history) { addFailure(history, time.Unix(0, 0)) }, nil, true, causeNoTrainer},
+		{"no attempt", func(*history) {}, true, causeNoTrainer},
+		{"at the timeout", func(history *history) { history.latestRelease.OpenTimeUnixMs = 1000 }, false, ""},
+		{"recent failure", func(history *history) { addFailure(history, now) }, true, "too few joined"},
+		{"no attempt since a failure", func(history *history) { addFailure(history, time.Unix(0, 0)) }, true, causeNoTrainer},
 		{"failure before the timeout", func(history *history) {
 			history.latestRelease.OpenTimeUnixMs = 1000
 			addFailure(history, now)
-		}, nil, false, "too few joined"},
-		{"no aggregator", func(history *history) { history.study.AggregatorName = "" }, nil, true, causeUnassigned},
-		{"not unmasked", func(history *history) { history.study.ReleasePending = true }, nil, true, causeUnreleased},
-		{"paused", func(history *history) { history.study.State = pomonav1.StudyState_STUDY_STATE_PAUSED }, nil, false, ""},
+		}, false, "too few joined"},
+		{"no aggregator", func(history *history) { history.study.AggregatorName = "" }, true, causeUnassigned},
+		{"not unmasked", func(history *history) { history.study.ReleasePending = true }, true, causeUnreleased},
+		{"paused", func(history *history) { history.study.State = pomonav1.StudyState_STUDY_STATE_PAUSED }, false, ""},
 		{"just resumed", func(history *history) {
 			history.progress.recordChanges(&pomonav1.Study{CurrentRound: 2, State: pomonav1.StudyState_STUDY_STATE_PAUSED}, history.study, now)
-		}, nil, false, ""},
+		}, false, ""},
 		{"before start_time", func(history *history) { history.spec.StartTime = timestamppb.New(time.Unix(3600, 0)) },
-			nil, false, "its start_time is 1970-01-01T01:00:00Z"},
+			false, "its start_time is 1970-01-01T01:00:00Z"},
 		{"new study", func(history *history) {
 			history.study.CurrentRound, history.latestRelease = 1, nil
 			history.progress.recordChanges(nil, history.study, now)
-		}, nil, false, causeNoTrainer},
+		}, false, causeNoTrainer},
 		{"hidden attempts that fail", func(history *history) {
 			history.study.LatestAttempt, history.study.FailureReason, history.latestRelease = 3, "too few joined", nil
 			history.progress = progress{roundTime: time.Unix(0, 0), attemptTime: now}
-		}, nil, true, "too few joined"},
+		}, true, "too few joined"},
 	} {
 		history := newHistory(nil)
 		history.study = &pomonav1.Study{State: pomonav1.StudyState_STUDY_STATE_RUNNING, CurrentRound: 2, AggregatorName: "first"}
@@ -60,7 +58,7 @@ func TestStalledStudyShowsItsCause(t *testing.T) {
 		history.latestRelease = &pomonav1.Outcome{Subject: &pomonav1.Outcome_Attempt{Attempt: &pomonav1.AttemptID{Round: 1}}}
 		testCase.change(history)
 		row := history.buildRow()
-		history.explainDelay(&row, now, testCase.roundProblems)
+		history.explainDelay(&row, now)
 		checkEqual(t, testCase.name, []any{row.IsStalled, row.Reason}, []any{testCase.expectedStalled, testCase.expectedReason})
 	}
 }

@@ -45,7 +45,7 @@ function drawPolicies({ policies, allowance }) {
 
 function listOverviewTiles({ studies, queue, overhead, allowance }) {
   const tiles = [], stalledCount = studies?.filter((study) => study.is_stalled).length;
-  if (studies) tiles.push(["Running studies", `${formatCount(studies.filter(isRunning).length)} of ${formatCount(studies.length)}`]);
+  if (studies) tiles.push(["Running studies", [formatCount(studies.filter(isRunning).length), createElement("small", { class: "muted" }, ` of ${formatCount(studies.length)}`)]]);
   if (stalledCount) tiles.push(["Stalled", createText("bad", formatCount(stalledCount))]);
   if (queue?.length) tiles.push(["Queued", formatCount(queue.length)]);
   if (overhead?.round_count) tiles.push(["Overhead, p99", formatMs(overhead.p99_ms)]);
@@ -58,7 +58,7 @@ function listOverviewTiles({ studies, queue, overhead, allowance }) {
   return tiles;
 }
 
-const createTile = ([label, value]) => createElement("div", { class: "tile" }, createText("muted", label), createElement("strong", {}, value));
+const createTile = ([label, value]) => createElement("div", { class: "tile" }, createText("muted", label), createElement("strong", {}, ...[value].flat()));
 
 function createOverhead(overhead, width) {
   if (!overhead.round_count) return createNotice("No open study has released a round.");

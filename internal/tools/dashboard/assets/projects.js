@@ -25,7 +25,7 @@ export function createProjects(projects, policyIndex, spentHeading) {
 
 export function createQueue(queue, policy, policyIndex, nowUnixMs) {
   const pool = policy.pool_share === undefined ? [] : [createElement("p", { class: "empty" },
-    `The pool has ${formatShare(policy.pool_share)} of an allowance, and gains ${formatShare(policy.unlock_per_year)} a year.`,
+    `The pool has ${formatShare(Number(policy.pool_share.toFixed(6)))} of an allowance, and gains ${formatShare(policy.unlock_per_year)} a year.`,
     queue.length === 0 ? " No study that you may see is queued." : "")];
   const formatStart = ({ expected_start_unix_ms: startMs }) => startMs > nowUnixMs ? `in ${formatDuration((startMs - nowUnixMs) / 1000)}` : "now";
   return queue.length === 0 ? pool : [...pool, ...createLimitedTable(queue, listAdvice, [

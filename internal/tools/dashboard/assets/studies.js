@@ -10,9 +10,9 @@ const classesByStage = {
 };
 const collator = new Intl.Collator("en", { numeric: true });
 
-// sortStudies orders by a field of studyRow. Studies without that field come last in either direction.
+// sortStudies orders by a field of studyRow, and then by name. Studies without that field come last in either direction.
 function sortStudies(studies, { field, isDescending }) {
-  return studies.toSorted(({ [field]: first }, { [field]: second }) => {
+  return studies.toSorted((a, b) => collator.compare(a.name, b.name)).sort(({ [field]: first }, { [field]: second }) => {
     if (first === undefined || second === undefined) return (first === undefined) - (second === undefined);
     return (isDescending ? -1 : 1) * (typeof first === "string" ? collator.compare(first, second) : first - second);
   });

@@ -1,6 +1,6 @@
 // Elements, charts and number formats. A string is only ever appended as a text node.
 
-const maxRowCount = 300;
+const maxRowCount = 200;
 const chart = { height: 150, left: 58, rightMargin: 20, top: 12, bottom: 124 };
 
 function fillElement(element, attributes, children) {

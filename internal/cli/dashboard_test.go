@@ -22,7 +22,11 @@ func TestDashboardFollowsARestartedDevelopmentCluster(t *testing.T) {
 		Topology: localcluster.Topology{LedgerNodeCount: 1, ShardCount: 1, DecisionGroupCount: 1, AggregatorCount: 1},
 	}
 	first := testutil.Must(localcluster.Open(options))
-	closeFirst := sync.OnceValue(first.Close)
+	closeFirst := sync.OnceFunc(func() {
+		if err := first.Close(); err != nil {
+			t.Error(err)
+		}
+	})
 	defer closeFirst()
 	if err := first.Start(t.Context()); err != nil {
 		t.Fatal(err)
@@ -63,8 +67,6 @@ func TestDashboardFollowsARestartedDevelopmentCluster(t *testing.T) {
 		})
 	}
 	waitUntilReady(first)
-	if err := closeFirst(); err != nil {
-		t.Fatal(err)
-	}
+	closeFirst()
 	waitUntilReady(clustertest.Start(t, options))
 }

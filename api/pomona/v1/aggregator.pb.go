@@ -272,9 +272,13 @@ type AttemptAnnouncement struct {
 	// verify its hash.
 	ModelFile []byte `protobuf:"bytes,7,opt,name=model_file,json=modelFile,proto3" json:"model_file,omitempty"`
 	// The latest attempt of the study that this aggregator committed, if any.
-	LastCommit    *CommitSummary `protobuf:"bytes,8,opt,name=last_commit,json=lastCommit,proto3" json:"last_commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastCommit *CommitSummary `protobuf:"bytes,8,opt,name=last_commit,json=lastCommit,proto3" json:"last_commit,omitempty"`
+	// Other aggregators, which get studies again only once a client has reached
+	// them. The caller should send each an AwaitAttempt about once a minute, and
+	// ignore the result.
+	ProbeAddresses []string `protobuf:"bytes,9,rep,name=probe_addresses,json=probeAddresses,proto3" json:"probe_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AttemptAnnouncement) Reset() {
@@ -359,6 +363,13 @@ func (x *AttemptAnnouncement) GetModelFile() []byte {
 func (x *AttemptAnnouncement) GetLastCommit() *CommitSummary {
 	if x != nil {
 		return x.LastCommit
+	}
+	return nil
+}
+
+func (x *AttemptAnnouncement) GetProbeAddresses() []string {
+	if x != nil {
+		return x.ProbeAddresses
 	}
 	return nil
 }
@@ -935,7 +946,7 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\x12AwaitModelResponse\x12-\n" +
 	"\x05model\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\x126\n" +
 	"\vstudy_state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\n" +
-	"studyState\"\xaf\x03\n" +
+	"studyState\"\xd8\x03\n" +
 	"\x13AttemptAnnouncement\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12C\n" +
 	"\x0fscheduled_start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x0escheduledStart\x12\x14\n" +
@@ -946,7 +957,8 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\n" +
 	"model_file\x18\a \x01(\fR\tmodelFile\x129\n" +
 	"\vlast_commit\x18\b \x01(\v2\x18.pomona.v1.CommitSummaryR\n" +
-	"lastCommit\"\x8b\x03\n" +
+	"lastCommit\x12'\n" +
+	"\x0fprobe_addresses\x18\t \x03(\tR\x0eprobeAddresses\"\x8b\x03\n" +
 	"\vJoinRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1d\n" +
 	"\n" +

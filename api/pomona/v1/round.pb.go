@@ -89,8 +89,15 @@ type RenewLeaseRequest struct {
 	// Studies that the caller cannot advance. Each moves to another aggregator,
 	// if there is one. Needs cluster version 3.
 	StalledStudies []string `protobuf:"bytes,8,rep,name=stalled_studies,json=stalledStudies,proto3" json:"stalled_studies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Peers whose process the caller has seen exit. Their leases end at once.
+	// Needs cluster version 4.
+	StoppedIncarnations []uint64 `protobuf:"fixed64,9,rep,packed,name=stopped_incarnations,json=stoppedIncarnations,proto3" json:"stopped_incarnations,omitempty"`
+	// A study has lacked clients at the caller, and no client has called it
+	// since. It gets a study without an aggregator only if no other can. Needs
+	// cluster version 4.
+	AwaitsClient  bool `protobuf:"varint,10,opt,name=awaits_client,json=awaitsClient,proto3" json:"awaits_client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewLeaseRequest) Reset() {
@@ -172,6 +179,20 @@ func (x *RenewLeaseRequest) GetStalledStudies() []string {
 	return nil
 }
 
+func (x *RenewLeaseRequest) GetStoppedIncarnations() []uint64 {
+	if x != nil {
+		return x.StoppedIncarnations
+	}
+	return nil
+}
+
+func (x *RenewLeaseRequest) GetAwaitsClient() bool {
+	if x != nil {
+		return x.AwaitsClient
+	}
+	return false
+}
+
 type RenewLeaseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The studies that the lease covers: those that are running or have a
@@ -181,9 +202,15 @@ type RenewLeaseResponse struct {
 	Load uint64 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
 	// The group has no study for the caller and enough spare aggregators, so the
 	// caller holds no lease. It should ask again only now and then.
-	Declined      bool `protobuf:"varint,3,opt,name=declined,proto3" json:"declined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Declined bool `protobuf:"varint,3,opt,name=declined,proto3" json:"declined,omitempty"`
+	// A few other holders of a lease on the group, which the caller should watch
+	// for stopped_incarnations.
+	Peers []*LeasePeer `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The addresses of a few that have set awaits_client, for the caller's
+	// announcements.
+	ProbeAddresses []string `protobuf:"bytes,5,rep,name=probe_addresses,json=probeAddresses,proto3" json:"probe_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RenewLeaseResponse) Reset() {
@@ -237,6 +264,81 @@ func (x *RenewLeaseResponse) GetDeclined() bool {
 	return false
 }
 
+func (x *RenewLeaseResponse) GetPeers() []*LeasePeer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *RenewLeaseResponse) GetProbeAddresses() []string {
+	if x != nil {
+		return x.ProbeAddresses
+	}
+	return nil
+}
+
+// LeasePeer is the process of another aggregator.
+type LeasePeer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeasePeer) Reset() {
+	*x = LeasePeer{}
+	mi := &file_pomona_v1_round_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeasePeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeasePeer) ProtoMessage() {}
+
+func (x *LeasePeer) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_round_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeasePeer.ProtoReflect.Descriptor instead.
+func (*LeasePeer) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LeasePeer) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LeasePeer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LeasePeer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type OpenAttemptRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Study       string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
@@ -255,7 +357,7 @@ type OpenAttemptRequest struct {
 
 func (x *OpenAttemptRequest) Reset() {
 	*x = OpenAttemptRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[2]
+	mi := &file_pomona_v1_round_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +369,7 @@ func (x *OpenAttemptRequest) String() string {
 func (*OpenAttemptRequest) ProtoMessage() {}
 
 func (x *OpenAttemptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[2]
+	mi := &file_pomona_v1_round_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +382,7 @@ func (x *OpenAttemptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAttemptRequest.ProtoReflect.Descriptor instead.
 func (*OpenAttemptRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{2}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenAttemptRequest) GetStudy() string {
@@ -325,7 +427,7 @@ type OpenAttemptResponse struct {
 
 func (x *OpenAttemptResponse) Reset() {
 	*x = OpenAttemptResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[3]
+	mi := &file_pomona_v1_round_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +439,7 @@ func (x *OpenAttemptResponse) String() string {
 func (*OpenAttemptResponse) ProtoMessage() {}
 
 func (x *OpenAttemptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[3]
+	mi := &file_pomona_v1_round_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +452,7 @@ func (x *OpenAttemptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAttemptResponse.ProtoReflect.Descriptor instead.
 func (*OpenAttemptResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{3}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OpenAttemptResponse) GetAttempt() *AttemptID {
@@ -392,7 +494,7 @@ type ReserveAttemptRequest struct {
 
 func (x *ReserveAttemptRequest) Reset() {
 	*x = ReserveAttemptRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[4]
+	mi := &file_pomona_v1_round_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +506,7 @@ func (x *ReserveAttemptRequest) String() string {
 func (*ReserveAttemptRequest) ProtoMessage() {}
 
 func (x *ReserveAttemptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[4]
+	mi := &file_pomona_v1_round_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +519,7 @@ func (x *ReserveAttemptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveAttemptRequest.ProtoReflect.Descriptor instead.
 func (*ReserveAttemptRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReserveAttemptRequest) GetAttempt() *AttemptID {
@@ -466,7 +568,7 @@ type ReserveAttemptResponse struct {
 
 func (x *ReserveAttemptResponse) Reset() {
 	*x = ReserveAttemptResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[5]
+	mi := &file_pomona_v1_round_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +580,7 @@ func (x *ReserveAttemptResponse) String() string {
 func (*ReserveAttemptResponse) ProtoMessage() {}
 
 func (x *ReserveAttemptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[5]
+	mi := &file_pomona_v1_round_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +593,7 @@ func (x *ReserveAttemptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveAttemptResponse.ProtoReflect.Descriptor instead.
 func (*ReserveAttemptResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReserveAttemptResponse) GetAdmittedPatientSet() []byte {
@@ -523,7 +625,7 @@ type AbortAttemptRequest struct {
 
 func (x *AbortAttemptRequest) Reset() {
 	*x = AbortAttemptRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[6]
+	mi := &file_pomona_v1_round_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +637,7 @@ func (x *AbortAttemptRequest) String() string {
 func (*AbortAttemptRequest) ProtoMessage() {}
 
 func (x *AbortAttemptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[6]
+	mi := &file_pomona_v1_round_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +650,7 @@ func (x *AbortAttemptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortAttemptRequest.ProtoReflect.Descriptor instead.
 func (*AbortAttemptRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AbortAttemptRequest) GetAttempt() *AttemptID {
@@ -587,7 +689,7 @@ type AbortAttemptResponse struct {
 
 func (x *AbortAttemptResponse) Reset() {
 	*x = AbortAttemptResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[7]
+	mi := &file_pomona_v1_round_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +701,7 @@ func (x *AbortAttemptResponse) String() string {
 func (*AbortAttemptResponse) ProtoMessage() {}
 
 func (x *AbortAttemptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[7]
+	mi := &file_pomona_v1_round_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +714,7 @@ func (x *AbortAttemptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortAttemptResponse.ProtoReflect.Descriptor instead.
 func (*AbortAttemptResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{8}
 }
 
 // SealedSum is all that is needed, besides the trustees, to unmask a round.
@@ -631,7 +733,7 @@ type SealedSum struct {
 
 func (x *SealedSum) Reset() {
 	*x = SealedSum{}
-	mi := &file_pomona_v1_round_proto_msgTypes[8]
+	mi := &file_pomona_v1_round_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +745,7 @@ func (x *SealedSum) String() string {
 func (*SealedSum) ProtoMessage() {}
 
 func (x *SealedSum) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[8]
+	mi := &file_pomona_v1_round_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +758,7 @@ func (x *SealedSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedSum.ProtoReflect.Descriptor instead.
 func (*SealedSum) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealedSum) GetMaskedSum() []byte {
@@ -691,7 +793,7 @@ type TrusteePackage struct {
 
 func (x *TrusteePackage) Reset() {
 	*x = TrusteePackage{}
-	mi := &file_pomona_v1_round_proto_msgTypes[9]
+	mi := &file_pomona_v1_round_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +805,7 @@ func (x *TrusteePackage) String() string {
 func (*TrusteePackage) ProtoMessage() {}
 
 func (x *TrusteePackage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[9]
+	mi := &file_pomona_v1_round_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +818,7 @@ func (x *TrusteePackage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrusteePackage.ProtoReflect.Descriptor instead.
 func (*TrusteePackage) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{9}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrusteePackage) GetTrustee() string {
@@ -746,7 +848,7 @@ type StageSumRequest struct {
 
 func (x *StageSumRequest) Reset() {
 	*x = StageSumRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[10]
+	mi := &file_pomona_v1_round_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +860,7 @@ func (x *StageSumRequest) String() string {
 func (*StageSumRequest) ProtoMessage() {}
 
 func (x *StageSumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[10]
+	mi := &file_pomona_v1_round_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +873,7 @@ func (x *StageSumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageSumRequest.ProtoReflect.Descriptor instead.
 func (*StageSumRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{10}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageSumRequest) GetAttempt() *AttemptID {
@@ -804,7 +906,7 @@ type StageSumResponse struct {
 
 func (x *StageSumResponse) Reset() {
 	*x = StageSumResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[11]
+	mi := &file_pomona_v1_round_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +918,7 @@ func (x *StageSumResponse) String() string {
 func (*StageSumResponse) ProtoMessage() {}
 
 func (x *StageSumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[11]
+	mi := &file_pomona_v1_round_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +931,7 @@ func (x *StageSumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageSumResponse.ProtoReflect.Descriptor instead.
 func (*StageSumResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{11}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageSumResponse) GetStaged() *StagedPrefix {
@@ -851,7 +953,7 @@ type StagedPrefix struct {
 
 func (x *StagedPrefix) Reset() {
 	*x = StagedPrefix{}
-	mi := &file_pomona_v1_round_proto_msgTypes[12]
+	mi := &file_pomona_v1_round_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +965,7 @@ func (x *StagedPrefix) String() string {
 func (*StagedPrefix) ProtoMessage() {}
 
 func (x *StagedPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[12]
+	mi := &file_pomona_v1_round_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +978,7 @@ func (x *StagedPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPrefix.ProtoReflect.Descriptor instead.
 func (*StagedPrefix) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{12}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StagedPrefix) GetId() uint64 {
@@ -918,7 +1020,7 @@ type CommitAttemptRequest struct {
 
 func (x *CommitAttemptRequest) Reset() {
 	*x = CommitAttemptRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[13]
+	mi := &file_pomona_v1_round_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1032,7 @@ func (x *CommitAttemptRequest) String() string {
 func (*CommitAttemptRequest) ProtoMessage() {}
 
 func (x *CommitAttemptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[13]
+	mi := &file_pomona_v1_round_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1045,7 @@ func (x *CommitAttemptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitAttemptRequest.ProtoReflect.Descriptor instead.
 func (*CommitAttemptRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{13}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitAttemptRequest) GetAttempt() *AttemptID {
@@ -1018,7 +1120,7 @@ type CommitAttemptResponse struct {
 
 func (x *CommitAttemptResponse) Reset() {
 	*x = CommitAttemptResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[14]
+	mi := &file_pomona_v1_round_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1132,7 @@ func (x *CommitAttemptResponse) String() string {
 func (*CommitAttemptResponse) ProtoMessage() {}
 
 func (x *CommitAttemptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[14]
+	mi := &file_pomona_v1_round_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1145,7 @@ func (x *CommitAttemptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitAttemptResponse.ProtoReflect.Descriptor instead.
 func (*CommitAttemptResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{14}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitAttemptResponse) GetOutcome() *Outcome {
@@ -1063,7 +1165,7 @@ type GetCommittedRoundRequest struct {
 
 func (x *GetCommittedRoundRequest) Reset() {
 	*x = GetCommittedRoundRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[15]
+	mi := &file_pomona_v1_round_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1177,7 @@ func (x *GetCommittedRoundRequest) String() string {
 func (*GetCommittedRoundRequest) ProtoMessage() {}
 
 func (x *GetCommittedRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[15]
+	mi := &file_pomona_v1_round_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1190,7 @@ func (x *GetCommittedRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetCommittedRoundRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{15}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetCommittedRoundRequest) GetStudy() string {
@@ -1121,7 +1223,7 @@ type GetCommittedRoundResponse struct {
 
 func (x *GetCommittedRoundResponse) Reset() {
 	*x = GetCommittedRoundResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[16]
+	mi := &file_pomona_v1_round_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1235,7 @@ func (x *GetCommittedRoundResponse) String() string {
 func (*GetCommittedRoundResponse) ProtoMessage() {}
 
 func (x *GetCommittedRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[16]
+	mi := &file_pomona_v1_round_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1248,7 @@ func (x *GetCommittedRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRoundResponse.ProtoReflect.Descriptor instead.
 func (*GetCommittedRoundResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetCommittedRoundResponse) GetAttempt() *AttemptID {
@@ -1210,7 +1312,7 @@ type ReleaseModelRequest struct {
 
 func (x *ReleaseModelRequest) Reset() {
 	*x = ReleaseModelRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[17]
+	mi := &file_pomona_v1_round_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1324,7 @@ func (x *ReleaseModelRequest) String() string {
 func (*ReleaseModelRequest) ProtoMessage() {}
 
 func (x *ReleaseModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[17]
+	mi := &file_pomona_v1_round_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1337,7 @@ func (x *ReleaseModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModelRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseModelRequest) GetAttempt() *AttemptID {
@@ -1338,7 +1440,7 @@ type ReleaseModelResponse struct {
 
 func (x *ReleaseModelResponse) Reset() {
 	*x = ReleaseModelResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[18]
+	mi := &file_pomona_v1_round_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1452,7 @@ func (x *ReleaseModelResponse) String() string {
 func (*ReleaseModelResponse) ProtoMessage() {}
 
 func (x *ReleaseModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[18]
+	mi := &file_pomona_v1_round_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1465,7 @@ func (x *ReleaseModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModelResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{18}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseModelResponse) GetOutcome() *Outcome {
@@ -1385,7 +1487,7 @@ type FailRoundRequest struct {
 
 func (x *FailRoundRequest) Reset() {
 	*x = FailRoundRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[19]
+	mi := &file_pomona_v1_round_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1499,7 @@ func (x *FailRoundRequest) String() string {
 func (*FailRoundRequest) ProtoMessage() {}
 
 func (x *FailRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[19]
+	mi := &file_pomona_v1_round_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1512,7 @@ func (x *FailRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRoundRequest.ProtoReflect.Descriptor instead.
 func (*FailRoundRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{19}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FailRoundRequest) GetAttempt() *AttemptID {
@@ -1442,7 +1544,7 @@ type FailRoundResponse struct {
 
 func (x *FailRoundResponse) Reset() {
 	*x = FailRoundResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[20]
+	mi := &file_pomona_v1_round_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1556,7 @@ func (x *FailRoundResponse) String() string {
 func (*FailRoundResponse) ProtoMessage() {}
 
 func (x *FailRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[20]
+	mi := &file_pomona_v1_round_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,14 +1569,14 @@ func (x *FailRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRoundResponse.ProtoReflect.Descriptor instead.
 func (*FailRoundResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{20}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{21}
 }
 
 var File_pomona_v1_round_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\x91\x02\n" +
+	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\xe9\x02\n" +
 	"\x11RenewLeaseRequest\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1483,11 +1585,20 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
 	"other_load\x18\x05 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMoves\x12'\n" +
-	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudiesJ\x04\b\a\x10\b\"p\n" +
+	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudies\x121\n" +
+	"\x14stopped_incarnations\x18\t \x03(\x06R\x13stoppedIncarnations\x12#\n" +
+	"\rawaits_client\x18\n" +
+	" \x01(\bR\fawaitsClientJ\x04\b\a\x10\b\"\xc5\x01\n" +
 	"\x12RenewLeaseResponse\x12*\n" +
 	"\astudies\x18\x01 \x03(\v2\x10.pomona.v1.StudyR\astudies\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x1a\n" +
-	"\bdeclined\x18\x03 \x01(\bR\bdeclined\"\x7f\n" +
+	"\bdeclined\x18\x03 \x01(\bR\bdeclined\x12*\n" +
+	"\x05peers\x18\x04 \x03(\v2\x14.pomona.v1.LeasePeerR\x05peers\x12'\n" +
+	"\x0fprobe_addresses\x18\x05 \x03(\tR\x0eprobeAddresses\"[\n" +
+	"\tLeasePeer\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x7f\n" +
 	"\x12OpenAttemptRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -1602,72 +1713,74 @@ func file_pomona_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_pomona_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_pomona_v1_round_proto_goTypes = []any{
 	(LeaseMode)(0),                    // 0: pomona.v1.LeaseMode
 	(*RenewLeaseRequest)(nil),         // 1: pomona.v1.RenewLeaseRequest
 	(*RenewLeaseResponse)(nil),        // 2: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptRequest)(nil),        // 3: pomona.v1.OpenAttemptRequest
-	(*OpenAttemptResponse)(nil),       // 4: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptRequest)(nil),     // 5: pomona.v1.ReserveAttemptRequest
-	(*ReserveAttemptResponse)(nil),    // 6: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptRequest)(nil),       // 7: pomona.v1.AbortAttemptRequest
-	(*AbortAttemptResponse)(nil),      // 8: pomona.v1.AbortAttemptResponse
-	(*SealedSum)(nil),                 // 9: pomona.v1.SealedSum
-	(*TrusteePackage)(nil),            // 10: pomona.v1.TrusteePackage
-	(*StageSumRequest)(nil),           // 11: pomona.v1.StageSumRequest
-	(*StageSumResponse)(nil),          // 12: pomona.v1.StageSumResponse
-	(*StagedPrefix)(nil),              // 13: pomona.v1.StagedPrefix
-	(*CommitAttemptRequest)(nil),      // 14: pomona.v1.CommitAttemptRequest
-	(*CommitAttemptResponse)(nil),     // 15: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundRequest)(nil),  // 16: pomona.v1.GetCommittedRoundRequest
-	(*GetCommittedRoundResponse)(nil), // 17: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelRequest)(nil),       // 18: pomona.v1.ReleaseModelRequest
-	(*ReleaseModelResponse)(nil),      // 19: pomona.v1.ReleaseModelResponse
-	(*FailRoundRequest)(nil),          // 20: pomona.v1.FailRoundRequest
-	(*FailRoundResponse)(nil),         // 21: pomona.v1.FailRoundResponse
-	(*Study)(nil),                     // 22: pomona.v1.Study
-	(*AttemptID)(nil),                 // 23: pomona.v1.AttemptID
-	(*ModelVersion)(nil),              // 24: pomona.v1.ModelVersion
-	(*Mechanism)(nil),                 // 25: pomona.v1.Mechanism
-	(*SurvivorCertificate)(nil),       // 26: pomona.v1.SurvivorCertificate
-	(*Outcome)(nil),                   // 27: pomona.v1.Outcome
-	(*Evaluation)(nil),                // 28: pomona.v1.Evaluation
-	(*StageTimings)(nil),              // 29: pomona.v1.StageTimings
-	(*EvaluationReport)(nil),          // 30: pomona.v1.EvaluationReport
-	(*NoiseCheck)(nil),                // 31: pomona.v1.NoiseCheck
+	(*LeasePeer)(nil),                 // 3: pomona.v1.LeasePeer
+	(*OpenAttemptRequest)(nil),        // 4: pomona.v1.OpenAttemptRequest
+	(*OpenAttemptResponse)(nil),       // 5: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptRequest)(nil),     // 6: pomona.v1.ReserveAttemptRequest
+	(*ReserveAttemptResponse)(nil),    // 7: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptRequest)(nil),       // 8: pomona.v1.AbortAttemptRequest
+	(*AbortAttemptResponse)(nil),      // 9: pomona.v1.AbortAttemptResponse
+	(*SealedSum)(nil),                 // 10: pomona.v1.SealedSum
+	(*TrusteePackage)(nil),            // 11: pomona.v1.TrusteePackage
+	(*StageSumRequest)(nil),           // 12: pomona.v1.StageSumRequest
+	(*StageSumResponse)(nil),          // 13: pomona.v1.StageSumResponse
+	(*StagedPrefix)(nil),              // 14: pomona.v1.StagedPrefix
+	(*CommitAttemptRequest)(nil),      // 15: pomona.v1.CommitAttemptRequest
+	(*CommitAttemptResponse)(nil),     // 16: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundRequest)(nil),  // 17: pomona.v1.GetCommittedRoundRequest
+	(*GetCommittedRoundResponse)(nil), // 18: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelRequest)(nil),       // 19: pomona.v1.ReleaseModelRequest
+	(*ReleaseModelResponse)(nil),      // 20: pomona.v1.ReleaseModelResponse
+	(*FailRoundRequest)(nil),          // 21: pomona.v1.FailRoundRequest
+	(*FailRoundResponse)(nil),         // 22: pomona.v1.FailRoundResponse
+	(*Study)(nil),                     // 23: pomona.v1.Study
+	(*AttemptID)(nil),                 // 24: pomona.v1.AttemptID
+	(*ModelVersion)(nil),              // 25: pomona.v1.ModelVersion
+	(*Mechanism)(nil),                 // 26: pomona.v1.Mechanism
+	(*SurvivorCertificate)(nil),       // 27: pomona.v1.SurvivorCertificate
+	(*Outcome)(nil),                   // 28: pomona.v1.Outcome
+	(*Evaluation)(nil),                // 29: pomona.v1.Evaluation
+	(*StageTimings)(nil),              // 30: pomona.v1.StageTimings
+	(*EvaluationReport)(nil),          // 31: pomona.v1.EvaluationReport
+	(*NoiseCheck)(nil),                // 32: pomona.v1.NoiseCheck
 }
 var file_pomona_v1_round_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.RenewLeaseRequest.mode:type_name -> pomona.v1.LeaseMode
-	22, // 1: pomona.v1.RenewLeaseResponse.studies:type_name -> pomona.v1.Study
-	23, // 2: pomona.v1.OpenAttemptResponse.attempt:type_name -> pomona.v1.AttemptID
-	24, // 3: pomona.v1.OpenAttemptResponse.model:type_name -> pomona.v1.ModelVersion
-	23, // 4: pomona.v1.ReserveAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
-	23, // 5: pomona.v1.AbortAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
-	10, // 6: pomona.v1.SealedSum.packages:type_name -> pomona.v1.TrusteePackage
-	23, // 7: pomona.v1.StageSumRequest.attempt:type_name -> pomona.v1.AttemptID
-	13, // 8: pomona.v1.StageSumResponse.staged:type_name -> pomona.v1.StagedPrefix
-	23, // 9: pomona.v1.CommitAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
-	25, // 10: pomona.v1.CommitAttemptRequest.mechanism:type_name -> pomona.v1.Mechanism
-	26, // 11: pomona.v1.CommitAttemptRequest.certificate:type_name -> pomona.v1.SurvivorCertificate
-	9,  // 12: pomona.v1.CommitAttemptRequest.sealed_sum:type_name -> pomona.v1.SealedSum
-	13, // 13: pomona.v1.CommitAttemptRequest.staged_sum:type_name -> pomona.v1.StagedPrefix
-	27, // 14: pomona.v1.CommitAttemptResponse.outcome:type_name -> pomona.v1.Outcome
-	23, // 15: pomona.v1.GetCommittedRoundResponse.attempt:type_name -> pomona.v1.AttemptID
-	26, // 16: pomona.v1.GetCommittedRoundResponse.certificate:type_name -> pomona.v1.SurvivorCertificate
-	9,  // 17: pomona.v1.GetCommittedRoundResponse.sealed_sum:type_name -> pomona.v1.SealedSum
-	23, // 18: pomona.v1.ReleaseModelRequest.attempt:type_name -> pomona.v1.AttemptID
-	28, // 19: pomona.v1.ReleaseModelRequest.evaluation:type_name -> pomona.v1.Evaluation
-	29, // 20: pomona.v1.ReleaseModelRequest.timings:type_name -> pomona.v1.StageTimings
-	30, // 21: pomona.v1.ReleaseModelRequest.evaluation_report:type_name -> pomona.v1.EvaluationReport
-	31, // 22: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
-	27, // 23: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
-	23, // 24: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 1: pomona.v1.RenewLeaseResponse.studies:type_name -> pomona.v1.Study
+	3,  // 2: pomona.v1.RenewLeaseResponse.peers:type_name -> pomona.v1.LeasePeer
+	24, // 3: pomona.v1.OpenAttemptResponse.attempt:type_name -> pomona.v1.AttemptID
+	25, // 4: pomona.v1.OpenAttemptResponse.model:type_name -> pomona.v1.ModelVersion
+	24, // 5: pomona.v1.ReserveAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	24, // 6: pomona.v1.AbortAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	11, // 7: pomona.v1.SealedSum.packages:type_name -> pomona.v1.TrusteePackage
+	24, // 8: pomona.v1.StageSumRequest.attempt:type_name -> pomona.v1.AttemptID
+	14, // 9: pomona.v1.StageSumResponse.staged:type_name -> pomona.v1.StagedPrefix
+	24, // 10: pomona.v1.CommitAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	26, // 11: pomona.v1.CommitAttemptRequest.mechanism:type_name -> pomona.v1.Mechanism
+	27, // 12: pomona.v1.CommitAttemptRequest.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10, // 13: pomona.v1.CommitAttemptRequest.sealed_sum:type_name -> pomona.v1.SealedSum
+	14, // 14: pomona.v1.CommitAttemptRequest.staged_sum:type_name -> pomona.v1.StagedPrefix
+	28, // 15: pomona.v1.CommitAttemptResponse.outcome:type_name -> pomona.v1.Outcome
+	24, // 16: pomona.v1.GetCommittedRoundResponse.attempt:type_name -> pomona.v1.AttemptID
+	27, // 17: pomona.v1.GetCommittedRoundResponse.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10, // 18: pomona.v1.GetCommittedRoundResponse.sealed_sum:type_name -> pomona.v1.SealedSum
+	24, // 19: pomona.v1.ReleaseModelRequest.attempt:type_name -> pomona.v1.AttemptID
+	29, // 20: pomona.v1.ReleaseModelRequest.evaluation:type_name -> pomona.v1.Evaluation
+	30, // 21: pomona.v1.ReleaseModelRequest.timings:type_name -> pomona.v1.StageTimings
+	31, // 22: pomona.v1.ReleaseModelRequest.evaluation_report:type_name -> pomona.v1.EvaluationReport
+	32, // 23: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
+	28, // 24: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
+	24, // 25: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_round_proto_init() }
@@ -1684,7 +1797,7 @@ func file_pomona_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_round_proto_rawDesc), len(file_pomona_v1_round_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

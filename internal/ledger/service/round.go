@@ -64,7 +64,10 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 	if _, isDefined := pomonav1.LeaseMode_name[int32(request.Mode)]; !isDefined {
 		return nil, apierror.New(apierror.InvalidArgument, "mode is %d, which is not defined", request.Mode)
 	}
-	if err := checkLength("stalled_studies", len(request.StalledStudies), 0, decision.MaxStudyCount); err != nil {
+	if err := cmp.Or(
+		checkLength("stalled_studies", len(request.StalledStudies), 0, decision.MaxStudyCount),
+		checkLength("stopped_incarnations", len(request.StoppedIncarnations), 0, decision.MaxLeasePeerCount),
+	); err != nil {
 		return nil, err
 	}
 	for _, name := range request.StalledStudies {
@@ -82,11 +85,17 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 		AcceptsUnstartedStudy: !request.DefersMoves,
 		StalledStudies:        request.StalledStudies,
 	}}
-	// Below cluster version 4 no study has an evaluation sum, and a node may not know the field.
-	renewal.LacksEvaluationSum = isThirdVersionCaller(ctx) && service.members.Placements.GetClusterVersion() >= clusterversion.Fourth
+	// Below cluster version 4 no study has an evaluation sum, and a node may not know these fields.
+	if service.members.Placements.GetClusterVersion() >= clusterversion.Fourth {
+		renewal.LacksEvaluationSum, renewal.Request.ListsPeers = isThirdVersionCaller(ctx), !isThirdVersionCaller(ctx)
+		renewal.Request.StoppedIncarnations, renewal.Request.AwaitsClient = request.StoppedIncarnations, request.AwaitsClient
+	}
 	result, err := service.router.ProposeDecision(ctx, service.layout.FindGroup(request),
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}})
-	return &pomonav1.RenewLeaseResponse{Studies: result.Studies, Load: result.LeaseLoad, Declined: result.LeaseDeclined}, err
+	return &pomonav1.RenewLeaseResponse{
+		Studies: result.Studies, Load: result.LeaseLoad, Declined: result.LeaseDeclined,
+		Peers: result.LeasePeers, ProbeAddresses: result.ProbeAddresses,
+	}, err
 }
 
 // OpenAttempt implements LedgerService.

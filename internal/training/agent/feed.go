@@ -296,6 +296,7 @@ func (feed *feed) addAnnouncement(message *pomonav1.AttemptAnnouncement, holder 
 	if len(version.GetSha256()) != sha256.Size {
 		return fmt.Errorf("announced model has a hash of %d bytes, expected %d", len(version.GetSha256()), sha256.Size)
 	}
+	feed.site.probeAggregators(message)
 	now := time.Now()
 	added := &announcement{
 		AttemptAnnouncement: message,

@@ -105,6 +105,8 @@ type site struct {
 	relays *relaySet
 	// breakers maps an aggregator's address to its *circuitBreaker.
 	breakers sync.Map
+	// probedAddresses is the set of aggregators that were probed within aggregatorProbeInterval.
+	probedAddresses sync.Map
 	// feeds maps a study's name to its *flight.Flight[*feed].
 	feeds sync.Map
 }

@@ -3,7 +3,8 @@
 // docs/contributor/rounds.md describes the protocol.
 //
 // One goroutine renews the lease of each decision group (lease.go), and starts one goroutine for
-// each study that the lease covers (study.go). That goroutine runs every stage of a round, in order:
+// each study that the lease covers (study.go). It also ends the lease of a peer that has exited
+// (leasepeers.go). A study's goroutine runs every stage of a round, in order:
 //
 //	schedule.go   wait for a slot, and for a client
 //	shed.go       shed the slot if memory is short, or the uploads of all studies do not fit (overload.go)
@@ -66,6 +67,7 @@ type aggregator struct {
 	modelMemory *semaphore.Weighted
 	refusals    shedding.Log
 	stalls      stallDetector
+	peers       *peerWatcher
 	// evaluationSkipDelay is defaultEvaluationSkipDelay, except in tests.
 	evaluationSkipDelay time.Duration
 
@@ -100,6 +102,7 @@ func newAggregator(configuration *config.Config, ledger pomonav1connect.LedgerSe
 		incarnation: drawNonzeroID(),
 		ledger:      ledger,
 		trustees:    trustees,
+		peers:       newPeerWatcher(configuration.NewDialer()),
 		identity:    configuration.Identity,
 		clientKeys:  identity.NewClientKeyCache(configuration.Identity.ManifestStore, clientKeyCapacity),
 		roundMemory: newRoundMemory(memory.GetLimitBytes() / 4),
@@ -175,6 +178,7 @@ func (aggregator *aggregator) serveStudies(ctx context.Context, layout *pomonav1
 	defer drainTimer.Stop()
 	leases.Wait()
 	stopWork()
+	aggregator.peers.watches.Wait()
 	return <-serveResult
 }
 

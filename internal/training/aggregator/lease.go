@@ -38,6 +38,8 @@ type lease struct {
 	isDeclined bool
 	// stalledStudies is for the next renewal.
 	stalledStudies []string
+	// peers are those of the last successful renewal.
+	peers []*pomonav1.LeasePeer
 }
 
 func newLease(aggregator *aggregator, set *leaseSet, decisionGroup uint32) *lease {
@@ -65,8 +67,14 @@ func (lease *lease) holdLease(ctx, drainCtx context.Context) {
 		} else {
 			offerTurns = nil
 		}
+		lease.aggregator.peers.watchPeers(drainCtx, lease.peers)
+		stoppedIncarnations, peerStopped := lease.listStoppedPeers()
+		if len(stoppedIncarnations) > 0 && !lease.isFailing {
+			continue
+		}
 		select {
 		case <-ticks:
+		case <-peerStopped:
 		case <-offerTurns:
 		case <-drainCtx.Done():
 		}
@@ -112,7 +120,7 @@ func (lease *lease) renewLease(ctx context.Context, mode pomonav1.LeaseMode) []*
 			// What made this group short of aggregators may have struck others too.
 			lease.set.grantOfferTurn()
 		}
-		lease.isDeclined = response.GetDeclined()
+		lease.isDeclined, lease.peers = response.GetDeclined(), response.GetPeers()
 		lease.set.recordRenewal(lease.decisionGroup, response.GetLoad(), lease.isDeclined)
 		lease.retainRunners(response.GetStudies())
 		if lease.stalledStudies = lease.aggregator.stalls.listStalledStudies(response.GetStudies(), time.Now()); lease.stalledStudies != nil {
@@ -122,14 +130,17 @@ func (lease *lease) renewLease(ctx context.Context, mode pomonav1.LeaseMode) []*
 		lease.isFailing = true
 		lease.logger.Warn("lease renewal failed", "error", err)
 	}
+	probeAddresses := response.GetProbeAddresses()
 	for _, runner := range lease.runnersByStudy {
 		runner.broadcaster.setLeaseConfirmed(lease.isConfirmed())
+		runner.probeAddresses.Store(&probeAddresses)
 	}
 	return response.GetStudies()
 }
 
 func (lease *lease) sendRenewal(ctx context.Context, mode pomonav1.LeaseMode) (*pomonav1.RenewLeaseResponse, error) {
 	otherLoad, defersMoves := lease.set.describeOthers(lease.decisionGroup)
+	stoppedIncarnations, _ := lease.listStoppedPeers()
 	return lease.aggregator.ledger.RenewLease(ctx, &pomonav1.RenewLeaseRequest{
 		DecisionGroup:  lease.decisionGroup,
 		Incarnation:    lease.aggregator.incarnation,
@@ -138,7 +149,16 @@ func (lease *lease) sendRenewal(ctx context.Context, mode pomonav1.LeaseMode) (*
 		OtherLoad:      otherLoad,
 		DefersMoves:    defersMoves || lease.aggregator.stalls.hasRecentStall(time.Now()),
 		StalledStudies: lease.stalledStudies,
+		AwaitsClient:   lease.aggregator.stalls.awaitsClient(),
+
+		StoppedIncarnations: stoppedIncarnations,
 	})
+}
+
+// listStoppedPeers omits a peer that a successful renewal has already reported. So a live peer that this process can no longer
+// reach loses its lease only once.
+func (lease *lease) listStoppedPeers() (incarnations []uint64, peerStopped <-chan struct{}) {
+	return lease.aggregator.peers.listStopped(lease.peers, lease.lastRenewalTime)
 }
 
 // isConfirmed reports whether the last renewal is too recent for the lease to have expired.

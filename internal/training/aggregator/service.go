@@ -59,11 +59,11 @@ func (aggregator *aggregator) findAttempt(id *pomonav1.AttemptID) (*attempt, err
 func (aggregator *aggregator) AwaitAttempt(
 	ctx context.Context, request *pomonav1.AwaitAttemptRequest,
 ) (*pomonav1.AwaitAttemptResponse, error) {
+	aggregator.stalls.recordClientCall(request.GetStudy(), time.Now())
 	runner, err := aggregator.findRunner(request.GetStudy())
 	if err != nil {
 		return nil, err
 	}
-	aggregator.stalls.recordClientCall(runner.name, time.Now())
 	aggregator.enrollment.RetainHospital(transport.GetPrincipal(ctx).Hospital)
 	ctx, cancel := context.WithTimeout(ctx, roundwire.AwaitTimeout)
 	defer cancel()
@@ -78,6 +78,9 @@ func (aggregator *aggregator) AwaitAttempt(
 		}
 		if status.attempt != nil && roundwire.CompareAttempts(status.attempt.id, request.GetAfter()) > 0 {
 			response.Announcement = status.attempt.announceAttempt()
+		}
+		if addresses := runner.probeAddresses.Load(); addresses != nil && response.Announcement != nil {
+			response.Announcement.ProbeAddresses = *addresses
 		}
 		if response.Announcement != nil || ctx.Err() != nil {
 			return response, nil

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -33,6 +34,8 @@ type stallDetector struct {
 	unexplainedStalls map[string]struct{}
 	// unexplainedDeferralTime is when one of them was last added, or a later study arrived to test this process.
 	unexplainedDeferralTime time.Time
+	// hasClientCalled is cleared when one of them is added. Clients also call for studies that run elsewhere, when asked to.
+	hasClientCalled atomic.Bool
 }
 
 // studyStall lasts until this process releases a round of the study.
@@ -66,7 +69,9 @@ func (detector *stallDetector) updateStall(study string, update func(*studyStall
 	}
 }
 
+// recordClientCall takes any study, or none.
 func (detector *stallDetector) recordClientCall(study string, now time.Time) {
+	detector.hasClientCalled.Store(true)
 	detector.updateStall(study, func(stall *studyStall) { stall.idleStart = now })
 }
 
@@ -97,7 +102,14 @@ func (detector *stallDetector) hasRecentStall(now time.Time) bool {
 	defer detector.mutex.Unlock()
 	maps.DeleteFunc(detector.deferralTimesByStudy, func(_ string, stallTime time.Time) bool { return now.Sub(stallTime) >= maxStallTimeout })
 	return len(detector.deferralTimesByStudy) > 0 ||
-		len(detector.unexplainedStalls) > 0 && now.Sub(detector.unexplainedDeferralTime) < maxStallTimeout
+		len(detector.unexplainedStalls) > 0 && (now.Sub(detector.unexplainedDeferralTime) < maxStallTimeout || !detector.hasClientCalled.Load())
+}
+
+// awaitsClient reports whether nothing has shown, since a study lacked clients here, that any client reaches this process.
+func (detector *stallDetector) awaitsClient() bool {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	return len(detector.unexplainedStalls) > 0 && !detector.hasClientCalled.Load()
 }
 
 // listStalledStudies takes the studies of each renewal, and returns those to report in the next.
@@ -118,7 +130,7 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 			// No other aggregator has advanced it either.
 			delete(detector.unexplainedStalls, study.GetName())
 		} else if study.GetCurrentRound() != stall.round && now.Sub(detector.unexplainedDeferralTime) >= maxStallTimeout {
-			// One study suffices to find out whether clients reach this process again.
+			// One study suffices to find out whether enough clients reach this process again.
 			detector.unexplainedDeferralTime = now
 		}
 		stall.applyRenewal(study, now)
@@ -145,6 +157,7 @@ func (detector *stallDetector) deferAfterClientStall(study string, stall *studyS
 		return
 	}
 	detector.unexplainedStalls[study], detector.unexplainedDeferralTime = struct{}{}, now
+	detector.hasClientCalled.Store(false)
 	// One stall may mean that the study has too few clients anywhere. This one has advanced elsewhere since the last.
 	if stall.clientStallRound != 0 {
 		detector.deferralTimesByStudy[study] = now

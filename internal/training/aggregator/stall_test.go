@@ -12,6 +12,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 func TestStallDetector(t *testing.T) {
@@ -170,14 +171,15 @@ func TestFirstClientStallDefersMovesUntilItIsExplained(t *testing.T) {
 	}
 }
 
-// The model's groups move a healthy study here in each second in which the aggregator accepts one.
-func TestAggregatorWithoutClientsStallsOneStudyPerDeferral(t *testing.T) {
+// The model's groups move a healthy study here in each second in which the aggregator accepts one. Only the probes of
+// one hospital reach it.
+func TestAggregatorWithTooFewClientsStallsOneStudyPerDeferral(t *testing.T) {
 	detector, startTime := reportIdleStudy(t)
 	var studies []*pomonav1.Study
 	var moveSeconds []int
 	for second := range 2400 {
 		now := startTime.Add(time.Duration(second) * time.Second)
-		if !detector.hasRecentStall(now) {
+		if detector.recordClientCall("", now); !detector.hasRecentStall(now) {
 			studies, moveSeconds = append(studies, &pomonav1.Study{Name: fmt.Sprint("healthy-", second), CurrentRound: 2}), append(moveSeconds, second)
 		}
 		names := detector.listStalledStudies(studies, now)
@@ -223,14 +225,41 @@ func TestClientCallsAndRefusedRostersReachTheStallDetector(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: clients call only the holder of their study, so only a move can show
-// that they reach this aggregator again.
 func TestAggregatorWithoutClientsAcceptsNoMove(t *testing.T) {
 	detector, reportTime := reportIdleStudy(t)
-	if detector.hasRecentStall(reportTime.Add(24 * time.Hour)) {
-		t.Fatal("moves stay deferred: if the bug is fixed, make this the expected result and delete the known issue")
+	laterTime := reportTime.Add(24 * time.Hour)
+	if !detector.hasRecentStall(laterTime) || !detector.awaitsClient() {
+		t.Fatal("the aggregator accepts moves although no client has called it")
 	}
-	t.Skip("expected failure: the aggregator accepts moves although no client has called it")
+	if detector.recordClientCall("", laterTime); detector.hasRecentStall(laterTime) || detector.awaitsClient() {
+		t.Error("moves stay deferred after a client's probe")
+	}
+}
+
+func TestAnnouncementNamesAnAggregatorUntilAClientReachesIt(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startAggregator(t, "holder", nil)
+	study := cluster.createStudy(t, "healthy", threeHospitals, smallParameterCount, nil)
+	study.waitForAttempt(nil)
+	var isolated *aggregator
+	cluster.startAggregator(t, "isolated", func(started *aggregator) {
+		isolated = started
+		started.stalls.listStalledStudies(nil, time.Now())
+		started.stalls.unexplainedStalls["earlier"] = struct{}{}
+	})
+	waitForProbeAddresses := func(expected ...string) {
+		pollUntil(t, func(context.Context) error {
+			if announced := study.waitForAttempt(nil); !slices.Equal(announced.GetProbeAddresses(), expected) {
+				return fmt.Errorf("probe_addresses is %q, expected %q", announced.GetProbeAddresses(), expected)
+			}
+			return nil
+		})
+	}
+	waitForProbeAddresses(isolated.address)
+	_, err := study.clients[0].getService(isolated.address).AwaitAttempt(t.Context(), &pomonav1.AwaitAttemptRequest{})
+	checkError(t, err, apierror.NotLeaseHolder, "")
+	waitForProbeAddresses()
 }
 
 func TestReleaseEndsTheDeferralOfMoves(t *testing.T) {
@@ -305,6 +334,7 @@ func TestStallAfterAReleaseCountsAsTheFirst(t *testing.T) {
 
 func TestOnlyANewRoundRenewsAnExpiredDeferral(t *testing.T) {
 	detector, reportTime := reportIdleStudy(t)
+	detector.recordClientCall("", reportTime)
 	other := &pomonav1.Study{Name: "other", CurrentRound: 2, ReleasePending: true}
 	expiryTime := reportTime.Add(maxStallTimeout)
 	for _, renewalTime := range []time.Time{expiryTime.Add(-time.Second), expiryTime} {

@@ -45,6 +45,8 @@ type studyRunner struct {
 	assignmentNumber uint64
 	// isReleaseDelayed is set while the study has a round that the step which charged it did not release.
 	isReleaseDelayed atomic.Bool
+	// probeAddresses is from the latest renewal, for the announcements. It may be nil.
+	probeAddresses atomic.Pointer[[]string]
 
 	// Only runStudy's goroutine uses the fields below.
 

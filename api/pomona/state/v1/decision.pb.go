@@ -1071,6 +1071,9 @@ type DecisionResult struct {
 	// For RenewLease: as load and declined in its response.
 	LeaseLoad     uint64 `protobuf:"varint,14,opt,name=lease_load,json=leaseLoad,proto3" json:"lease_load,omitempty"`
 	LeaseDeclined bool   `protobuf:"varint,15,opt,name=lease_declined,json=leaseDeclined,proto3" json:"lease_declined,omitempty"`
+	// For RenewLease: as peers and probe_addresses in its response.
+	LeasePeers     []*v1.LeasePeer `protobuf:"bytes,17,rep,name=lease_peers,json=leasePeers,proto3" json:"lease_peers,omitempty"`
+	ProbeAddresses []string        `protobuf:"bytes,18,rep,name=probe_addresses,json=probeAddresses,proto3" json:"probe_addresses,omitempty"`
 	// For the final Admit, in place of reservation: the admitted set is exactly
 	// the answers of answered_shards.
 	AdmittedAsAnswered bool                          `protobuf:"varint,16,opt,name=admitted_as_answered,json=admittedAsAnswered,proto3" json:"admitted_as_answered,omitempty"`
@@ -1239,6 +1242,20 @@ func (x *DecisionResult) GetLeaseDeclined() bool {
 		return x.LeaseDeclined
 	}
 	return false
+}
+
+func (x *DecisionResult) GetLeasePeers() []*v1.LeasePeer {
+	if x != nil {
+		return x.LeasePeers
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetProbeAddresses() []string {
+	if x != nil {
+		return x.ProbeAddresses
+	}
+	return nil
 }
 
 func (x *DecisionResult) GetAdmittedAsAnswered() bool {
@@ -3474,8 +3491,12 @@ type LeaseRenewal struct {
 	// This renewal may move here one study that has had no attempt.
 	AcceptsUnstartedStudy bool     `protobuf:"varint,7,opt,name=accepts_unstarted_study,json=acceptsUnstartedStudy,proto3" json:"accepts_unstarted_study,omitempty"`
 	StalledStudies        []string `protobuf:"bytes,8,rep,name=stalled_studies,json=stalledStudies,proto3" json:"stalled_studies,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	StoppedIncarnations   []uint64 `protobuf:"fixed64,9,rep,packed,name=stopped_incarnations,json=stoppedIncarnations,proto3" json:"stopped_incarnations,omitempty"`
+	AwaitsClient          bool     `protobuf:"varint,10,opt,name=awaits_client,json=awaitsClient,proto3" json:"awaits_client,omitempty"`
+	// The result must have lease_peers and probe_addresses.
+	ListsPeers    bool `protobuf:"varint,11,opt,name=lists_peers,json=listsPeers,proto3" json:"lists_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRenewal) Reset() {
@@ -3562,6 +3583,27 @@ func (x *LeaseRenewal) GetStalledStudies() []string {
 		return x.StalledStudies
 	}
 	return nil
+}
+
+func (x *LeaseRenewal) GetStoppedIncarnations() []uint64 {
+	if x != nil {
+		return x.StoppedIncarnations
+	}
+	return nil
+}
+
+func (x *LeaseRenewal) GetAwaitsClient() bool {
+	if x != nil {
+		return x.AwaitsClient
+	}
+	return false
+}
+
+func (x *LeaseRenewal) GetListsPeers() bool {
+	if x != nil {
+		return x.ListsPeers
+	}
+	return false
 }
 
 // SetStudyState pauses, resumes or stops a study.
@@ -4842,7 +4884,8 @@ type LeaseRecord struct {
 	OtherLoad      uint64                 `protobuf:"varint,6,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	DefersMoves    bool                   `protobuf:"varint,7,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
 	// As in TransactionRecord.
-	AwaitsClock bool `protobuf:"varint,8,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
+	AwaitsClock  bool `protobuf:"varint,8,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
+	AwaitsClient bool `protobuf:"varint,9,opt,name=awaits_client,json=awaitsClient,proto3" json:"awaits_client,omitempty"`
 	// As in RenewLease.
 	LacksEvaluationSum bool `protobuf:"varint,45,opt,name=lacks_evaluation_sum,json=lacksEvaluationSum,proto3" json:"lacks_evaluation_sum,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -4931,6 +4974,13 @@ func (x *LeaseRecord) GetDefersMoves() bool {
 func (x *LeaseRecord) GetAwaitsClock() bool {
 	if x != nil {
 		return x.AwaitsClock
+	}
+	return false
+}
+
+func (x *LeaseRecord) GetAwaitsClient() bool {
+	if x != nil {
+		return x.AwaitsClient
 	}
 	return false
 }
@@ -5706,7 +5756,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\tStudyPage\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xd1\r\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xb1\x0e\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -5726,7 +5776,10 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\raudit_records\x18\r \x01(\v2#.pomona.v1.ListAuditRecordsResponseR\fauditRecords\x12\x1d\n" +
 	"\n" +
 	"lease_load\x18\x0e \x01(\x04R\tleaseLoad\x12%\n" +
-	"\x0elease_declined\x18\x0f \x01(\bR\rleaseDeclined\x120\n" +
+	"\x0elease_declined\x18\x0f \x01(\bR\rleaseDeclined\x125\n" +
+	"\vlease_peers\x18\x11 \x03(\v2\x14.pomona.v1.LeasePeerR\n" +
+	"leasePeers\x12'\n" +
+	"\x0fprobe_addresses\x18\x12 \x03(\tR\x0eprobeAddresses\x120\n" +
 	"\x14admitted_as_answered\x18\x10 \x01(\bR\x12admittedAsAnswered\x12K\n" +
 	"\x0eaccess_records\x18\x1e \x01(\v2$.pomona.v1.ListAccessRecordsResponseR\raccessRecords\x12M\n" +
 	"\x11required_policies\x18$ \x01(\v2 .pomona.state.v1.RequirePoliciesR\x10requiredPolicies\x124\n" +
@@ -5914,7 +5967,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"RenewLease\x12'\n" +
 	"\x0faggregator_name\x18\x01 \x01(\tR\x0eaggregatorName\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.pomona.state.v1.LeaseRenewalR\arequest\x120\n" +
-	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\"\xbe\x02\n" +
+	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\"\xb7\x03\n" +
 	"\fLeaseRenewal\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -5924,7 +5977,12 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"other_load\x18\x05 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\x06 \x01(\bR\vdefersMoves\x126\n" +
 	"\x17accepts_unstarted_study\x18\a \x01(\bR\x15acceptsUnstartedStudy\x12'\n" +
-	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudies\"\xe9\x01\n" +
+	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudies\x121\n" +
+	"\x14stopped_incarnations\x18\t \x03(\x06R\x13stoppedIncarnations\x12#\n" +
+	"\rawaits_client\x18\n" +
+	" \x01(\bR\fawaitsClient\x12\x1f\n" +
+	"\vlists_peers\x18\v \x01(\bR\n" +
+	"listsPeers\"\xe9\x01\n" +
 	"\rSetStudyState\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
@@ -6032,7 +6090,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x14QueuedDecisionRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12:\n" +
-	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\xc6\x02\n" +
+	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\xeb\x02\n" +
 	"\vLeaseRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0faggregator_name\x18\x02 \x01(\tR\x0eaggregatorName\x12\x18\n" +
@@ -6043,7 +6101,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"other_load\x18\x06 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\a \x01(\bR\vdefersMoves\x12!\n" +
-	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\x120\n" +
+	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\x12#\n" +
+	"\rawaits_client\x18\t \x01(\bR\fawaitsClient\x120\n" +
 	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\"\xb5\x01\n" +
 	"\x10StagedBlobRecord\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
@@ -6226,26 +6285,27 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*v1.ListModelsResponse)(nil),        // 82: pomona.v1.ListModelsResponse
 	(*v1.GetCommittedRoundResponse)(nil), // 83: pomona.v1.GetCommittedRoundResponse
 	(*v1.ListAuditRecordsResponse)(nil),  // 84: pomona.v1.ListAuditRecordsResponse
-	(*v1.ListAccessRecordsResponse)(nil), // 85: pomona.v1.ListAccessRecordsResponse
-	(*HistoryPage)(nil),                  // 86: pomona.state.v1.HistoryPage
-	(*SealedLookup)(nil),                 // 87: pomona.state.v1.SealedLookup
-	(*DroppedStudy)(nil),                 // 88: pomona.state.v1.DroppedStudy
-	(*GrantResult)(nil),                  // 89: pomona.state.v1.GrantResult
-	(*v1.AttemptID)(nil),                 // 90: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 91: pomona.v1.TransactionID
-	(*Exhaustion)(nil),                   // 92: pomona.state.v1.Exhaustion
-	(*v1.SurvivorCertificate)(nil),       // 93: pomona.v1.SurvivorCertificate
-	(*v1.Policy)(nil),                    // 94: pomona.v1.Policy
-	(v1.LeaseMode)(0),                    // 95: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 96: pomona.v1.StudyState
-	(*StudyGrant)(nil),                   // 97: pomona.state.v1.StudyGrant
-	(*v1.Evaluation)(nil),                // 98: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 99: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 100: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 101: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 102: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 103: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 104: pomona.v1.ModelVersion
+	(*v1.LeasePeer)(nil),                 // 85: pomona.v1.LeasePeer
+	(*v1.ListAccessRecordsResponse)(nil), // 86: pomona.v1.ListAccessRecordsResponse
+	(*HistoryPage)(nil),                  // 87: pomona.state.v1.HistoryPage
+	(*SealedLookup)(nil),                 // 88: pomona.state.v1.SealedLookup
+	(*DroppedStudy)(nil),                 // 89: pomona.state.v1.DroppedStudy
+	(*GrantResult)(nil),                  // 90: pomona.state.v1.GrantResult
+	(*v1.AttemptID)(nil),                 // 91: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 92: pomona.v1.TransactionID
+	(*Exhaustion)(nil),                   // 93: pomona.state.v1.Exhaustion
+	(*v1.SurvivorCertificate)(nil),       // 94: pomona.v1.SurvivorCertificate
+	(*v1.Policy)(nil),                    // 95: pomona.v1.Policy
+	(v1.LeaseMode)(0),                    // 96: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 97: pomona.v1.StudyState
+	(*StudyGrant)(nil),                   // 98: pomona.state.v1.StudyGrant
+	(*v1.Evaluation)(nil),                // 99: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 100: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 101: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 102: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 103: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 104: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 105: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	9,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -6308,96 +6368,97 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	83,  // 57: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
 	48,  // 58: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
 	84,  // 59: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	85,  // 60: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	28,  // 61: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
-	18,  // 62: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	10,  // 63: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	10,  // 64: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	10,  // 65: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
-	10,  // 66: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	86,  // 67: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
-	87,  // 68: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
-	88,  // 69: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
-	89,  // 70: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
-	90,  // 71: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	91,  // 72: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	8,   // 73: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	8,   // 74: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	10,  // 75: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	0,   // 76: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
-	11,  // 77: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
-	14,  // 78: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
-	55,  // 79: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 80: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
-	91,  // 81: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	19,  // 82: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	20,  // 83: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	16,  // 84: pomona.state.v1.OpenTransaction.granted:type_name -> pomona.state.v1.GrantedOpening
-	24,  // 85: pomona.state.v1.GrantedOpening.admit:type_name -> pomona.state.v1.Admit
-	8,   // 86: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	91,  // 87: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	20,  // 88: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	22,  // 89: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	6,   // 90: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 91: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	20,  // 92: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	92,  // 93: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
-	6,   // 94: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	10,  // 95: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	26,  // 96: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	8,   // 97: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	20,  // 98: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	93,  // 99: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	10,  // 100: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	10,  // 101: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	29,  // 102: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	10,  // 103: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	94,  // 104: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
-	10,  // 105: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	6,   // 106: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	32,  // 107: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	34,  // 108: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	95,  // 109: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	96,  // 110: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	90,  // 111: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 112: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	97,  // 113: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
-	90,  // 114: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 115: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	10,  // 116: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	98,  // 117: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	99,  // 118: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	10,  // 119: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
-	100, // 120: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	10,  // 121: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
-	1,   // 122: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	32,  // 123: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	101, // 124: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	102, // 125: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	69,  // 126: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	32,  // 127: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	56,  // 128: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	77,  // 129: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	7,   // 130: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	103, // 131: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	10,  // 132: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	38,  // 133: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	96,  // 134: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	26,  // 135: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	55,  // 136: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 137: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	100, // 138: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	104, // 139: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	10,  // 140: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	10,  // 141: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	10,  // 142: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
-	10,  // 143: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
-	10,  // 144: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	145, // [145:145] is the sub-list for method output_type
-	145, // [145:145] is the sub-list for method input_type
-	145, // [145:145] is the sub-list for extension type_name
-	145, // [145:145] is the sub-list for extension extendee
-	0,   // [0:145] is the sub-list for field type_name
+	85,  // 60: pomona.state.v1.DecisionResult.lease_peers:type_name -> pomona.v1.LeasePeer
+	86,  // 61: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	28,  // 62: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
+	18,  // 63: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	10,  // 64: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	10,  // 65: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	10,  // 66: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
+	10,  // 67: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	87,  // 68: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
+	88,  // 69: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
+	89,  // 70: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
+	90,  // 71: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
+	91,  // 72: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	92,  // 73: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	8,   // 74: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	8,   // 75: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	10,  // 76: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	0,   // 77: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
+	11,  // 78: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
+	14,  // 79: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
+	55,  // 80: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 81: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
+	92,  // 82: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	19,  // 83: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	20,  // 84: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	16,  // 85: pomona.state.v1.OpenTransaction.granted:type_name -> pomona.state.v1.GrantedOpening
+	24,  // 86: pomona.state.v1.GrantedOpening.admit:type_name -> pomona.state.v1.Admit
+	8,   // 87: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	92,  // 88: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	20,  // 89: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	22,  // 90: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	6,   // 91: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 92: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	20,  // 93: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	93,  // 94: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
+	6,   // 95: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	10,  // 96: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	26,  // 97: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	8,   // 98: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	20,  // 99: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	94,  // 100: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10,  // 101: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	10,  // 102: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	29,  // 103: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	10,  // 104: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	95,  // 105: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	10,  // 106: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	6,   // 107: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	32,  // 108: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	34,  // 109: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	96,  // 110: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	97,  // 111: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	91,  // 112: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 113: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	98,  // 114: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
+	91,  // 115: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 116: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	10,  // 117: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	99,  // 118: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	100, // 119: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	10,  // 120: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
+	101, // 121: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	10,  // 122: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
+	1,   // 123: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	32,  // 124: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	102, // 125: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	103, // 126: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	69,  // 127: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	32,  // 128: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	56,  // 129: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	77,  // 130: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 131: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	104, // 132: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 133: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	38,  // 134: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	97,  // 135: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	26,  // 136: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	55,  // 137: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 138: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	101, // 139: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	105, // 140: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 141: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 142: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 143: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
+	10,  // 144: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
+	10,  // 145: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	146, // [146:146] is the sub-list for method output_type
+	146, // [146:146] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }

@@ -21,6 +21,9 @@ const (
 	// maxSpareLeaseCount bounds the leases that cover no study, so that renewals
 	// do not grow with aggregators times groups.
 	maxSpareLeaseCount = 8
+	// MaxLeasePeerCount is the number of peers that an aggregator watches, and so the number that watch it. Several
+	// are needed because a site's aggregators stop together.
+	MaxLeasePeerCount = 4
 	// maxOtherLoad keeps sums of loads from overflowing.
 	maxOtherLoad = 1 << 56
 )
@@ -52,6 +55,7 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 		Draining:       isDraining,
 		OtherLoad:      min(request.OtherLoad, maxOtherLoad),
 		DefersMoves:    request.DefersMoves,
+		AwaitsClient:   request.AwaitsClient,
 
 		LacksEvaluationSum: command.LacksEvaluationSum,
 	})
@@ -62,6 +66,11 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 			if isDraining && isIdle || !canRunStudy(group.leases.Get(incarnation), study) {
 				group.moveStudy(study, 0)
 			}
+		}
+	}
+	for _, stopped := range request.StoppedIncarnations {
+		if stopped != incarnation && group.leases.Get(stopped) != nil {
+			group.endLease(stopped, stateExpired, "the aggregator's process exited")
 		}
 	}
 	group.moveStalledStudies(incarnation, request.StalledStudies)
@@ -81,7 +90,32 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 		study.Spec, study.SpentUnits = nil, nil
 		study.Project, study.GrantUnits, study.FailureReason = "", nil, ""
 	}
+	if request.ListsPeers {
+		group.describePeers(incarnation, result)
+	}
 	return result
+}
+
+// describePeers adds to result the leases that follow incarnation in a cycle of all, so each lease is the peer of equally many.
+func (group *Group) describePeers(incarnation uint64, result *statev1.DecisionResult) {
+	others := group.leases.Select(func(lease *statev1.LeaseRecord) bool { return lease.Incarnation != incarnation })
+	slices.SortFunc(others, compareInCycleAfter(incarnation))
+	for _, lease := range others {
+		if len(result.LeasePeers) < MaxLeasePeerCount {
+			result.LeasePeers = append(result.LeasePeers,
+				&pomonav1.LeasePeer{Incarnation: lease.Incarnation, Name: lease.AggregatorName, Address: lease.Address})
+		}
+		if lease.AwaitsClient && len(result.ProbeAddresses) < MaxLeasePeerCount {
+			result.ProbeAddresses = append(result.ProbeAddresses, lease.Address)
+		}
+	}
+}
+
+// compareInCycleAfter orders leases by incarnation, starting after the given one and wrapping around.
+func compareInCycleAfter(incarnation uint64) func(left, right *statev1.LeaseRecord) int {
+	return func(left, right *statev1.LeaseRecord) int {
+		return cmp.Compare(left.Incarnation-incarnation, right.Incarnation-incarnation)
+	}
 }
 
 // isNeededAsSpare reports whether lease is among the least loaded of those that
@@ -141,9 +175,7 @@ func (group *Group) moveStalledStudies(incarnation uint64, names []string) {
 		if len(others) == 0 {
 			continue
 		}
-		next := slices.MinFunc(others, func(left, right *statev1.LeaseRecord) int {
-			return cmp.Compare(left.Incarnation-incarnation, right.Incarnation-incarnation)
-		})
+		next := slices.MinFunc(others, compareInCycleAfter(incarnation))
 		group.abortUndecidedAttempt(study, stateAborted, "the aggregator could not advance the study")
 		group.moveStudy(study, next.Incarnation)
 	}
@@ -226,6 +258,9 @@ func (group *Group) selectAggregator(loads map[uint64]uint64, study *statev1.Stu
 	candidates := group.listCandidates(study)
 	if len(candidates) == 0 {
 		return 0
+	}
+	if reachable := slices.DeleteFunc(slices.Clone(candidates), (*statev1.LeaseRecord).GetAwaitsClient); len(reachable) > 0 {
+		candidates = reachable
 	}
 	maxLoad := getTotalLoad(findLeastLoaded(candidates, loads), loads) + study.Definition.Load
 	candidates = slices.DeleteFunc(candidates, func(lease *statev1.LeaseRecord) bool { return getTotalLoad(lease, loads) > maxLoad })

@@ -136,3 +136,41 @@ func TestStudiesSpreadOverAggregatorsAcrossGroups(t *testing.T) {
 	}
 	convergeTo("doubled", 3)
 }
+
+func TestEachLeaseIsThePeerOfEquallyMany(t *testing.T) {
+	model, watcherCounts := newLeaseModel(t, 1, 7, 0), map[uint64]int{}
+	for _, incarnation := range model.incarnations {
+		result := model.groups[0].renewLease(&statev1.RenewLease{Request: &statev1.LeaseRenewal{Incarnation: incarnation, ListsPeers: true}})
+		for _, peer := range result.LeasePeers {
+			if watcherCounts[peer.Incarnation]++; peer.Incarnation == incarnation {
+				t.Errorf("incarnation %#x is its own peer", incarnation)
+			}
+		}
+	}
+	for _, incarnation := range model.incarnations {
+		if count := watcherCounts[incarnation]; count != MaxLeasePeerCount {
+			t.Errorf("incarnation %#x has %d watchers, expected %d", incarnation, count, MaxLeasePeerCount)
+		}
+	}
+}
+
+func TestStudiesOfAStoppedPeerAvoidAnAggregatorThatAwaitsAClient(t *testing.T) {
+	model := newLeaseModel(t, 1, 3, 9)
+	model.renewLeases()
+	group, stopped, isolated, healthy := model.groups[0], model.incarnations[0], model.incarnations[1], model.incarnations[2]
+	renewLease := func(request *statev1.LeaseRenewal) *statev1.DecisionResult {
+		return group.renewLease(&statev1.RenewLease{Request: request})
+	}
+	renewLease(&statev1.LeaseRenewal{Incarnation: isolated, Address: "isolated:1", AwaitsClient: true})
+	result := renewLease(&statev1.LeaseRenewal{Incarnation: healthy, StoppedIncarnations: []uint64{stopped, healthy, 1}, ListsPeers: true})
+	if expected := map[uint64]uint64{isolated: 3, healthy: 6}; !maps.Equal(group.sumLoads(), expected) || group.leases.Get(stopped) != nil {
+		t.Errorf("loads are %v, expected %v and no lease of %d", group.sumLoads(), expected, stopped)
+	}
+	if len(result.Studies) != 6 || !slices.Equal(result.ProbeAddresses, []string{"isolated:1"}) {
+		t.Errorf("the result has %d studies and probe_addresses %q, expected 6 and the isolated one", len(result.Studies), result.ProbeAddresses)
+	}
+	// The only aggregator gets every study, whatever it awaits.
+	if result = renewLease(&statev1.LeaseRenewal{Incarnation: isolated, StoppedIncarnations: []uint64{healthy}, AwaitsClient: true}); len(result.Studies) != 9 {
+		t.Errorf("the last aggregator has %d studies, expected 9", len(result.Studies))
+	}
+}

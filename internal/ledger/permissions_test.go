@@ -75,6 +75,7 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"OpenAttempt":           "aggregator",
 	"ReserveAttempt":        "aggregator",
 	"AbortAttempt":          "aggregator",
+	"StageSum":              "aggregator",
 	"CommitAttempt":         "aggregator",
 	"GetCommittedRound":     "aggregator trustee",
 	"ReleaseModel":          "aggregator",

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -269,8 +270,12 @@ func (recorder uploadRecorder) RoundTrip(request *http.Request) (*http.Response,
 		return nil, err
 	}
 	var vector []uint32
-	for word := range slices.Chunk(body[headerEnd:], 4) {
-		vector = append(vector, binary.LittleEndian.Uint32(word))
+	// The body has the high bytes of each coordinate. The four check coordinates that end it are not recorded.
+	byteWidth := int(cmp.Or(header.BitWidth, 32) / 8)
+	for high := range slices.Chunk(body[headerEnd:len(body)-4*4], byteWidth) {
+		var word [4]byte
+		copy(word[4-byteWidth:], high)
+		vector = append(vector, binary.LittleEndian.Uint32(word[:]))
 	}
 	if contribution, found := recorder.trainer.contributions.Load(convertAttemptID(header.Attempt)); found {
 		appendLocked(recorder.trainer.run, &contribution.(*Contribution).Uploads, truncateVector(vector))

@@ -19,6 +19,8 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Encoding gradients in 32 bits](integer-encoding.md)
 - [An exact discrete Gaussian in a nanosecond](noise-sampler.md)
 - [A ceiling on one study or transaction](allowance-ceiling.md)
+- [Projects, grants and the pool](projects.md)
+- [Showing a depleted cohort](depleted-cohorts.md)
 - [Prior spend in later enrollments](later-prior-spend.md)
 - [Prior spend as entries with IDs](prior-spend-entries.md)
 - [Why a prior spend of version 1 stays a limit](first-version-prior-spend.md)
@@ -51,20 +53,28 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Large rounds on the ledger: passes, pauses and memory](large-rounds.md)
 - [The ledger's small calls](small-calls.md)
 - [The tail latency of direct transactions](tail-latency.md)
+- [Small transactions in batches, and in three commits](transaction-batches.md)
 
 ## Replication and storage
 
 - [Replication: a deterministic core, an in-memory log, and snapshots outside Raft](replication-core.md)
 - [Recovery on every start](replica-recovery.md)
+- [Absent voters, and what no rule can recover](absent-voters.md)
+- [Replacing a dead node, and storing excuses](dead-node-replacement.md)
 - [Moving replicas between nodes](replica-placement.md)
 - [Writing each byte once](storage-engine.md)
 - [What grew during the soak](soak-growth.md)
 - [What grows in memory under the consortium's load](memory-growth.md)
 - [One loop for all of a node's groups](node-loop.md)
+- [Leaders that share a node](gathered-leaders.md)
+- [Sending only to the followers that a quorum needs](prompt-followers.md)
+- [Failover, and one measure of a leader](leader-latency.md)
 - [Comparing replicas](replica-comparison.md)
 - [Cluster versions](cluster-versions.md)
 - [Masked sums and models: in the log or in a blob store](log-or-blob-store.md)
 - [Small commands behind large writes](large-entries.md)
+- [Large values off the critical path](large-value-transfers.md)
+- [Giving the space of `values.dat` back](value-store-space.md)
 - [Review of storage and replication](storage-review.md)
 
 ## The archive and restores
@@ -92,6 +102,8 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The cost of a round at the ceiling](aggregator-speed.md)
 - [The 4 MB values of a round](round-data-path.md)
 - [What a 4 MB transfer costs](vector-transfers.md)
+- [Uploads in 16 bits](rounded-uploads.md)
+- [Models as quantized steps](model-steps.md)
 - [Receiving uploads](upload-buffers.md)
 - [The cost of a client's two requests](request-cost.md)
 - [Relays](relays.md)
@@ -120,6 +132,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 ## Audit and operations
 
 - [The audit log](audit-log.md)
+- [Sealed history](sealed-history.md)
 - [The access log, and salted digests](access-log-and-salts.md)
 - [Patient statements](patient-statements.md)
 - [Identity and transport](identity.md)
@@ -127,6 +140,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Watching a cluster without slowing it](operations.md)
 - [Directories, files and labels that are not ours](operator-environment.md)
 - [What "ready" means, and what the dashboard counts](readiness.md)
+- [The dashboard's projects, stalls and study pages](dashboard-projects.md)
 - [Sizing the demo](demo-sizing.md)
 
 ## Verification

@@ -8,6 +8,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The figures of the first release](first-release-figures.md)
 - [The runs behind the second release's figures](second-release-runs.md)
 - [Runs of version 3](third-release-runs.md)
+- [Runs of version 4](fourth-release-runs.md)
 - [Leads that version 3 left open](leads-of-version-3.md)
 - [The initial design](initial-design.md)
 - [The baseline](baseline.md)
@@ -99,6 +100,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 
 - [Scheduling rounds, and moving them between aggregators](round-scheduling.md)
 - [Leases for many aggregators and many decision groups](aggregator-leases.md)
+- [Noticing that an aggregator has exited](aggregator-failover.md)
 - [The cost of a round at the ceiling](aggregator-speed.md)
 - [The 4 MB values of a round](round-data-path.md)
 - [What a 4 MB transfer costs](vector-transfers.md)

@@ -51,8 +51,8 @@ func (allowance *studyAllowance) addQueueEntry(ctx context.Context, session *ses
 type denial struct {
 	MinDeniedFraction *float64 `json:"min_denied_fraction"`
 	DeniedFraction    *float64 `json:"denied_fraction"`
-	// text is empty if nothing was measured.
-	text string
+	// deniedText is empty if nothing was measured.
+	deniedText string
 }
 
 // newDenial takes a percent of zero if nothing was measured.
@@ -84,8 +84,8 @@ func (allowance studyAllowance) printText(writer io.Writer) {
 	if allowance.QueuePosition > 0 {
 		fmt.Fprintf(writer, "Expected start:\t%s\n", allowance.formatStart())
 	}
-	if allowance.denial.text != "" {
-		fmt.Fprintf(writer, "Denied:\t%s, for lack of allowance\n", allowance.denial.text)
+	if allowance.deniedText != "" {
+		fmt.Fprintf(writer, "Denied:\t%s, for lack of allowance\n", allowance.deniedText)
 	}
 	if allowance.MaxDeniedFraction > 0 {
 		fmt.Fprintf(writer, "Max denied fraction:\t%v\n", allowance.MaxDeniedFraction)

@@ -88,8 +88,8 @@ func (result *reportResult) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Study:\t%s\nHash:\t%s\nState:\t%s\nRounds:\t%d of %d\n",
 		result.Name, result.Hash, result.State, result.ChargedRoundCount, result.RoundCount)
 	fmt.Fprintf(writer, "Guarantee:\t(epsilon = %s, delta = %v)-differential privacy for each patient\n", formatUpperBound(result.Epsilon), result.Delta)
-	if result.denial.text != "" {
-		fmt.Fprintf(writer, "Denied:\t%s for lack of allowance, in the round that denied the most\n", result.denial.text)
+	if result.deniedText != "" {
+		fmt.Fprintf(writer, "Denied:\t%s for lack of allowance, in the round that denied the most\n", result.deniedText)
 	} else {
 		fmt.Fprintln(writer, "Denied:\tnot measured")
 	}

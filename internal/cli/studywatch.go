@@ -38,7 +38,7 @@ The command ends when the study does: with exit code 0 if it is complete, and 1 
 		Args: requireArguments("NAME"),
 		RunE: app.runWithSession(func(ctx context.Context, session *session, arguments []string) error {
 			watcher := &studyWatcher{
-				app: app, session: session, name: arguments[0], nextRound: firstRound, printedDenial: newDenial(studyspec.DeniedPercentStep, true).text,
+				app: app, session: session, name: arguments[0], nextRound: firstRound, printedDenial: newDenial(studyspec.DeniedPercentStep, true).deniedText,
 			}
 			for hasConnected := false; ; hasConnected = true {
 				study, err := watcher.printNewEvents(ctx)
@@ -114,9 +114,9 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 	if err := watcher.printEndedAttempts(ctx, study.RoundCount); err != nil {
 		return nil, err
 	}
-	denialText := study.denial.text
-	if state := study.formatState(); state != watcher.printedState || denialText != "" && denialText != watcher.printedDenial {
-		watcher.printedState, watcher.printedDenial = state, cmp.Or(denialText, watcher.printedDenial)
+	deniedText := study.deniedText
+	if state := study.formatState(); state != watcher.printedState || deniedText != "" && deniedText != watcher.printedDenial {
+		watcher.printedState, watcher.printedDenial = state, cmp.Or(deniedText, watcher.printedDenial)
 		study.addQueueEntry(ctx, watcher.session)
 		if study.studyEpsilons, err = computeStudyEpsilons(response.GetStudy(), study.spec); err != nil {
 			return nil, err
@@ -136,8 +136,8 @@ func (watcher *studyWatcher) printNewEvents(ctx context.Context) (*pomonav1.Stud
 		if advice := study.formatAdvice(); advice != "" {
 			line += "\n" + advice
 		}
-		if denialText != "" {
-			line = "Denied for lack of allowance: " + denialText + ".\n" + line
+		if deniedText != "" {
+			line = "Denied for lack of allowance: " + deniedText + ".\n" + line
 		}
 		if study.ChargedRoundCount > 0 {
 			line = "Study epsilon: " + study.formatValues() + ".\n" + line

@@ -27,8 +27,9 @@ const (
 // studyPage is what a study's page shows beyond its studyRow.
 type studyPage struct {
 	studyRow
-	MaxDeniedPercent   uint32 `json:"max_denied_percent,omitempty"`
-	EvaluationInterval uint64 `json:"evaluation_interval,omitempty"`
+	MaxDeniedPercent        uint32 `json:"max_denied_percent,omitempty"`
+	IsDeniedPercentComplete bool   `json:"is_denied_percent_complete,omitempty"`
+	EvaluationInterval      uint64 `json:"evaluation_interval,omitempty"`
 	// IsHidden is true if the viewer may not read the study's attempts, from which the fields below come.
 	IsHidden bool `json:"is_hidden"`
 	// UnreadRound is the first round whose attempts are not read yet, or 0 if all are.
@@ -221,7 +222,8 @@ func (collector *collector) collectStudySnapshot(ctx context.Context, overview *
 	}
 	page := &studyPage{
 		studyRow: overview.Studies[index], MaxDeniedPercent: history.study.GetMaxDeniedPercent(),
-		EvaluationInterval: history.spec.GetEvaluation().GetInterval(), IsHidden: timeline.isHidden,
+		IsDeniedPercentComplete: history.study.GetIsDeniedPercentComplete(),
+		EvaluationInterval:      history.spec.GetEvaluation().GetInterval(), IsHidden: timeline.isHidden,
 		Series: []seriesView{}, Attempts: append([]attemptRow{}, timeline.attempts...),
 	}
 	slices.Reverse(page.Attempts)

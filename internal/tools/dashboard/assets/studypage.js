@@ -27,12 +27,13 @@ export function createStudyHeading(study) {
 }
 
 export function listStudyTiles(study, spentHeading) {
+  const deniedUpperBound = study.is_denied_percent_complete ? `to ${study.denied_percent}%` : "or more (not fully measured)";
   const deniedLabel = "Cohort denied" + (study.max_denied_percent ? `, limit ${study.max_denied_percent}%` : "");
   return [
     ["Rounds charged", `${formatCount(study.charged_round_count)} of ${formatCount(study.round_count)}`],
     study.spent_share !== undefined && [spentHeading, formatShare(study.spent_share)],
     study.grant_share !== undefined && ["Grant", formatShare(study.grant_share)],
-    study.denied_percent && [deniedLabel, `${study.denied_percent - deniedPercentStep}% to ${study.denied_percent}%`],
+    study.denied_percent && [deniedLabel, `${study.denied_percent - deniedPercentStep}% ${deniedUpperBound}`],
     study.model_age_s && ["Last model", `${formatDuration(study.model_age_s)} ago`],
   ].filter(Boolean);
 }

@@ -36,5 +36,6 @@ several hospitals must count once. Naming them as ordinary patients was no optio
 The first run on real processes then measured 27 of 27 patients instead of 57 of 240. The catalog was down, the agents' lookup of their new
 patients' policies was late, and they named nobody. A join therefore also counts the patients that it postpones.
 
-An agent of version 3 reports neither, so its exhausted patients stay invisible until it is upgraded. A charge that is committed and not yet
+An agent of version 3 reports neither, so its exhausted patients stay invisible until it is upgraded, and the fraction is shown as a lower
+bound (`bugs/projects-denied-fraction-of-old-agents.md`). A charge that is committed and not yet
 settled counts as a hold, so the fraction can lag by one round.

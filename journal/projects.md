@@ -40,8 +40,8 @@ exports as a hospital found it.
 A study that followed a stop at once was sometimes refused. The leader's loop had closed the earlier grant and not yet returned it, and the
 refused call's own pass took that grant for one whose study was still being created. A pass now reads the study to tell the two apart.
 
-Two limits remain. For about a second after an upgrade, or while a decision group is down, a new study is checked against a project that has
-not yet adopted its earlier studies. And a node whose clock jumps ahead unlocks the pool early; the pool then waits for that time, and
+At first a new study could be checked against a project that had not yet adopted its earlier studies; see
+`bugs/projects-grant-before-adoption.md`. One limit remains: a node whose clock jumps ahead unlocks the pool early; the pool then waits for that time, and
 projects' shares still hold.
 
 ## The order of the queue

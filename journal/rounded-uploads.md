@@ -47,6 +47,24 @@ gathers a constant vector into a few coordinates. By calculation, with 2,000 cli
 
 Evaluation rounds keep 32 bits. Their vectors are short, so there is nothing to gain, and their intervals then stay exact.
 
+Repeats of the same study on a cluster of four agents, with ee6f6cdb, and with cc92073d, which also has models as steps. Noise cannot be seeded.
+
+| Data and optimizer | ee6f6cdb | cc92073d |
+| --- | --- | --- |
+| Heart, SGD: mean accuracy of six seeds, and its range | 0.813 (0.800 to 0.821) | 0.814 (0.802 to 0.830) |
+| Heart, Adam | 0.833 (0.813 to 0.862) | 0.833 (0.822 to 0.839) |
+| Diabetes, SGD: AUROC of four repeats | 0.5970, 0.5972, 0.5967, 0.5965 | 0.5973, 0.5966, 0.5970, 0.5979 |
+| Diabetes, Adam | 0.6150, 0.6167, 0.6143, 0.6146 | 0.6163, 0.6162, 0.6162, 0.6146 |
+
+Heart is the first entry of `examples/heart_settings.json`, with a learning rate of 0.2 for Adam. Its model is too small for steps. Diabetes is readmission within 30 days, from each
+patient's first encounter: 20,000 patients train and 14,000 test a network of 4,609 parameters, for 8 rounds at noise multiplier 6. Those settings were not tuned.
+By calculation both studies upload 16 bits; the runs did not record the width.
+
+## Gain
+
+A round of a cut-down `consortium.json` uploads 124 MB, where 61 whole vectors have 244. For an update of 1M parameters, a relay takes 3.4 to 3.8 ms with this change alone. Version 3 took 5.5 to 5.7, a minute earlier at the same load.
+[The other figures](round-cpu.md) include later changes.
+
 ## Options
 
 | Option | Result |
@@ -55,6 +73,7 @@ Evaluation rounds keep 32 bits. Their vectors are short, so there is nothing to 
 | The aggregator rounds a whole upload itself, so that the sum stays narrow | Secrecy holds. But the client would not know its own rounding error, so it could no longer verify `sum_sha256`, and the benchmark's check 7 would not be exact. A sum with a whole upload stays 32 bits wide instead. |
 | Receivers always keep a 32-bit sum | Simpler, but each addition would move 10 MB instead of 6, and the sum would need another pass before it is sent. |
 | Widths between the multiples of 8 | The consortium's σ would allow 13 or 14 bits. That would save under a fifth of the remaining bytes, and need bit-level packing in every addition. Not built. |
+| Pairwise masks of 16 bits, which would halve a client's AES | **Unsafe.** The low bits would carry only the self mask, which is revealed. The aggregator would learn the sum of separately rounded vectors, which is not a function of the noised sum. |
 | A new field for the stored sum's width | Not needed: the length and the study's parameter count determine it. So no command or record of the ledger changed. |
 
 ## Mixed versions

@@ -395,6 +395,8 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 		RejectionDetail: request.RejectionDetail,
 	}
 	if report != nil {
+		// An archived model has no report, so the report must be in the archive's log.
+		staging.Kind = statev1.BlobKind_BLOB_KIND_UNSPECIFIED
 		release.EvaluationReport = staging.AddBlob(report)
 	}
 	result, err := service.coordinator.ProposeStaged(ctx, study.group, &staging,

@@ -106,6 +106,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [What a 4 MB transfer costs](vector-transfers.md)
 - [Uploads in 16 bits](rounded-uploads.md)
 - [Models as quantized steps](model-steps.md)
+- [A round's CPU time outside the ledger](round-cpu.md)
 - [Receiving uploads](upload-buffers.md)
 - [The cost of a client's two requests](request-cost.md)
 - [Relays](relays.md)

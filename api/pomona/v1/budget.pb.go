@@ -1033,7 +1033,8 @@ type GetBudgetResponse struct {
 	// Never more than the true remaining allowance.
 	RemainingUnits uint64 `protobuf:"varint,4,opt,name=remaining_units,json=remainingUnits,proto3" json:"remaining_units,omitempty"`
 	// Part of reserved_units may already be committed or released, because a
-	// decision group was unreachable or transactions kept ending during the read.
+	// decision group was unreachable, transactions kept ending during the read, or
+	// a reservation had its holds but was not yet recorded.
 	Provisional      bool       `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	ConsentWithdrawn bool       `protobuf:"varint,6,opt,name=consent_withdrawn,json=consentWithdrawn,proto3" json:"consent_withdrawn,omitempty"`
 	Statement        *Statement `protobuf:"bytes,7,opt,name=statement,proto3" json:"statement,omitempty"`

@@ -158,7 +158,8 @@ func summarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResol
 			continue
 		}
 		budget.ReservedUnits += hold.HeldUnits
-		budget.Provisional = budget.Provisional || state != statev1.HoldState_HOLD_STATE_UNDECIDED
+		// An unopened hold may be that of an interrupted try, whose retry has already been committed or released.
+		budget.Provisional = budget.Provisional || state != statev1.HoldState_HOLD_STATE_UNDECIDED || resolutions[index].GetUnopened()
 	}
 	// The shard charges excess prior spend from a refund when it settles the hold.
 	refundedUnits := budget.RemainingUnits

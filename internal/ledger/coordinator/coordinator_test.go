@@ -58,6 +58,7 @@ func TestSummarizeBalanceReturnsOnlyDecidedRefunds(t *testing.T) {
 	}{
 		{nil, provisional},
 		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_UNDECIDED}, held},
+		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_UNDECIDED, Unopened: true}, provisional},
 		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_SETTLED}, provisional},
 		{&statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_DECIDED, ChargedUnits: 25}, &pomonav1.GetBudgetResponse{Policy: policy, CommittedUnits: 35, RemainingUnits: 65}},
 	} {

@@ -4183,7 +4183,10 @@ type HoldResolution struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State HoldState              `protobuf:"varint,1,opt,name=state,proto3,enum=pomona.state.v1.HoldState" json:"state,omitempty"`
 	// With HOLD_STATE_DECIDED: the patient's charge, which may be zero.
-	ChargedUnits  uint64 `protobuf:"varint,2,opt,name=charged_units,json=chargedUnits,proto3" json:"charged_units,omitempty"`
+	ChargedUnits uint64 `protobuf:"varint,2,opt,name=charged_units,json=chargedUnits,proto3" json:"charged_units,omitempty"`
+	// With HOLD_STATE_UNDECIDED: the sequence number is granted, and no opening
+	// has named it. Its transaction may have ended under another number.
+	Unopened      bool `protobuf:"varint,3,opt,name=unopened,proto3" json:"unopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4230,6 +4233,13 @@ func (x *HoldResolution) GetChargedUnits() uint64 {
 		return x.ChargedUnits
 	}
 	return 0
+}
+
+func (x *HoldResolution) GetUnopened() bool {
+	if x != nil {
+		return x.Unopened
+	}
+	return false
 }
 
 // GetSettlements returns the next Settle command of each listed shard that has
@@ -6040,10 +6050,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\fResolveHolds\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12\x1b\n" +
 	"\tpolicy_id\x18\x02 \x01(\rR\bpolicyId\x12\x1c\n" +
-	"\tsequences\x18\x03 \x03(\x04R\tsequences\"g\n" +
+	"\tsequences\x18\x03 \x03(\x04R\tsequences\"\x83\x01\n" +
 	"\x0eHoldResolution\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.pomona.state.v1.HoldStateR\x05state\x12#\n" +
-	"\rcharged_units\x18\x02 \x01(\x04R\fchargedUnits\"H\n" +
+	"\rcharged_units\x18\x02 \x01(\x04R\fchargedUnits\x12\x1a\n" +
+	"\bunopened\x18\x03 \x01(\bR\bunopened\"H\n" +
 	"\x0eGetSettlements\x126\n" +
 	"\acursors\x18\x01 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\"S\n" +
 	"\n" +

@@ -4895,6 +4895,16 @@ func (m *HoldResolution) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unopened {
+		i--
+		if m.Unopened {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ChargedUnits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChargedUnits))
 		i--
@@ -8435,6 +8445,9 @@ func (m *HoldResolution) SizeVT() (n int) {
 	}
 	if m.ChargedUnits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChargedUnits))
+	}
+	if m.Unopened {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19922,6 +19935,26 @@ func (m *HoldResolution) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unopened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unopened = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

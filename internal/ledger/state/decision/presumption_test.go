@@ -75,6 +75,9 @@ func TestGrantExpiryAbortsOnlyUnopenedSequences(t *testing.T) {
 		if resolutions[0].State != undecided || resolutions[1].State != expected {
 			t.Errorf("resolutions at %d ms are %v, expected %v and %v", group.nowMs, resolutions, undecided, expected)
 		}
+		if resolutions[0].Unopened || resolutions[1].Unopened != (expected == undecided) {
+			t.Errorf("resolutions at %d ms are %v, expected unopened only for sequence 1, until it is decided", group.nowMs, resolutions)
+		}
 	}
 	late, _ := makePresumedOpen("late", 1)
 	if result := group.mustApply(late); result.OpenedAsPresumed || result.Reservation.Sequence != 8 {

@@ -169,7 +169,7 @@ func (group *Group) resolveHolds(query *statev1.ResolveHolds) *statev1.DecisionR
 	for _, sequence := range query.Sequences {
 		resolution := &statev1.HoldResolution{State: statev1.HoldState_HOLD_STATE_SETTLED}
 		if group.isUndecided(sequence) {
-			resolution.State = statev1.HoldState_HOLD_STATE_UNDECIDED
+			resolution.State, resolution.Unopened = statev1.HoldState_HOLD_STATE_UNDECIDED, group.findGrant(sequence) != nil
 		} else if decision := queue.findDecision(sequence); decision != nil {
 			resolution.State = statev1.HoldState_HOLD_STATE_DECIDED
 			if !patient.OpenPackedSet(decision.UnchargedPatientSet).Contains(query.PatientIndex) {

@@ -61,21 +61,30 @@ func (group *Group) allocateSequence() uint64 {
 	return group.nextSequence - 1
 }
 
-// claimSequence removes sequence from its grant, and reports whether a grant had it. The caller must then open
-// or abort it.
-func (group *Group) claimSequence(sequence uint64) bool {
+// findGrant returns the grant in which sequence is unopened, or nil.
+func (group *Group) findGrant(sequence uint64) *statev1.SequenceGrant {
 	// At most one grant matches, so the order has no effect.
 	for grant := range group.grants.IterateUnordered() {
 		if sequenceset.Contains(grant.FirstSequence, grant.UnopenedBitmap, sequence) {
-			sequenceset.Remove(grant.FirstSequence, grant.UnopenedBitmap, sequence)
-			group.grants.Set(grant.FirstSequence, grant)
-			if isExhausted(grant) {
-				group.grants.Delete(grant.FirstSequence)
-			}
-			return true
+			return grant
 		}
 	}
-	return false
+	return nil
+}
+
+// claimSequence removes sequence from its grant, and reports whether a grant had it. The caller must then open
+// or abort it.
+func (group *Group) claimSequence(sequence uint64) bool {
+	grant := group.findGrant(sequence)
+	if grant == nil {
+		return false
+	}
+	sequenceset.Remove(grant.FirstSequence, grant.UnopenedBitmap, sequence)
+	group.grants.Set(grant.FirstSequence, grant)
+	if isExhausted(grant) {
+		group.grants.Delete(grant.FirstSequence)
+	}
+	return true
 }
 
 // isExhausted starts from the end, because a coordinator uses a grant in ascending order.

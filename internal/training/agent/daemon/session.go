@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -179,7 +180,20 @@ func (session *session) openStudy(request *request) (response, error) {
 		}
 		header["evaluation_groups"] = groups
 	}
+	if session.protocolVersion == 1 {
+		convertToFirstDescription(header, spec)
+	}
 	return response{header: header}, nil
+}
+
+// convertToFirstDescription makes header the answer to "open" of an agent of version 3. That release's package compares the whole
+// answer when it reconnects, so any difference would end a program whose agent is upgraded.
+func convertToFirstDescription(header map[string]any, spec *pomonav1.StudySpec) {
+	delete(header, "evaluation_groups")
+	if spec.GetSamplingRate() == 1 {
+		uploadTimeout, joinTimeout := spec.GetUploadTimeout().AsDuration(), spec.GetJoinTimeout().AsDuration()
+		header["min_training_seconds"], header["max_training_seconds"] = (uploadTimeout - joinTimeout).Seconds(), uploadTimeout.Seconds()
+	}
 }
 
 // resolveTokens answers one token on each line with one patient index or placeholder for each.

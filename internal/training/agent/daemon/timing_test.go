@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +22,7 @@ func TestTiming(t *testing.T) {
 		"unfinished patients":        cluster.testUnfinishedPatients,
 		"skipped unsampled patients": cluster.testDisconnectionWithSecretSample,
 		"measured time":              cluster.testMeasuredTimeOfFirstProtocol,
+		"reconnection of version 3":  cluster.testDescriptionOfFirstProtocol,
 		"stalled program":            cluster.testStalledProgram,
 		"failing program":            cluster.testFailingProgram,
 		"late program":               cluster.testLateProgram,
@@ -126,5 +129,24 @@ func (cluster *testCluster) testMeasuredTimeOfFirstProtocol(t *testing.T) {
 	requestRound(sessions)
 	if header, _ := sessions[0].readResponse(); header["seconds_left"].(float64) <= minMeasuredTrainingTime.Seconds() {
 		t.Errorf("round 2 is %v, expected more than %v left", header, minMeasuredTrainingTime)
+	}
+}
+
+// The package of version 3 ends its program unless a reconnection gets the same answer to "open" as an agent of version 3 gave.
+func (cluster *testCluster) testDescriptionOfFirstProtocol(t *testing.T) {
+	for samplingRate, expectedWindow := range map[float64][2]any{1: {10.0, 30.0}, 0.5: {6.5, 19.5}} {
+		name := fmt.Sprint("described-", samplingRate)
+		spec := &pomonav1.StudySpec{Name: name, RoundCount: 2, SamplingRate: samplingRate, Evaluation: &pomonav1.EvaluationSpec{Interval: 2}}
+		cluster.createStudy(t, spec, 20*time.Second, 30*time.Second)
+		header, _ := cluster.agents[0].connect(t).sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: name}, "")
+		if window := [2]any{header["min_training_seconds"], header["max_training_seconds"]}; window != expectedWindow {
+			t.Errorf("sampling_rate %v: the training window is %v, expected %v", samplingRate, window, expectedWindow)
+		}
+		expectedKeys := []string{
+			"clip_norm", "evaluation_task", "hash", "max_training_seconds", "min_training_seconds", "round_count", "sampling_rate", "tensors",
+		}
+		if keys := slices.Sorted(maps.Keys(header)); !slices.Equal(keys, expectedKeys) {
+			t.Errorf("sampling_rate %v: the keys are %v, expected %v", samplingRate, keys, expectedKeys)
+		}
 	}
 }

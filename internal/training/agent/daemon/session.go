@@ -89,8 +89,9 @@ func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
 		if err != nil {
 			reply = newErrorResponse(err)
 		}
-		// At shutdown the program gets a closed connection, after which it reconnects, and not an error.
-		if ctx.Err() != nil || writeFrame(conn, reply.header, reply.payload) != nil || read.err != nil {
+		// At shutdown the program gets a closed connection, after which it reconnects, and not an error. The cancellation of
+		// daemonCtx can stop the runner before it reaches ctx.
+		if daemonCtx.Err() != nil || ctx.Err() != nil || writeFrame(conn, reply.header, reply.payload) != nil || read.err != nil {
 			return
 		}
 	}

@@ -84,3 +84,53 @@ committed round, so the ledger widens the stored sum for it.
 
 `Trace.Noised` now includes the rounding error, and `Trace.Masked` is still what is uploaded. So a program that adds up the survivors' `Noised` still gets the hash that the ledger records.
 The benchmark subtracts the new `Trace.RoundingError` before it tests the noise, and bounds that error separately. Its expected sum involves no mask and none of the code that packs, adds or unmasks.
+
+## A model tester's review
+
+A model tester who wrote none of this checked the argument against the code, together with that of [model steps](model-steps.md). **Verdict: secrecy and the accounting are unchanged.**
+This is a review with tests on real processes, not a proof.
+
+| Question | Finding |
+| --- | --- |
+| Is the rounding only after masking? | Yes. `maskSum` encodes, noises and calls `MaskBlock`, which adds every mask before it rounds. The rounding error goes only to a local observer. |
+| Can one client send two widths? | No. An update's width is fixed at its join, it is sealed once, and a retry or a fallback sends the same bytes. Two widths of one masked vector would still be functions of the whole upload. |
+| Through a relay? | It only widens and adds, which are exact. The aggregator discards a sum that repeats a contributor. |
+| Wraparound | A word that rounds up to 2³² becomes 0, which is exact modulo 2³². The error is sub-Gaussian with its own variance, so the bound above holds. A wrapped sum would cost accuracy, not privacy. |
+| The aggregator's choice of width | A client accepts only 16, 24 or 32. The width enters no parameter of the noise, no seed and no charge. |
+| Is a step post-processing? | Yes, of the sum, the earlier version and state, the context and the number of survivors. The exact patient count is no input. |
+| Evaluation intervals | An evaluation's uploads have 32 bits, and it measures exactly the weights that it releases. |
+
+One statement needs a caveat. Steps put the difference of two versions on a lattice, and a researcher can read its scale: we read 0.01013 where the noise's deviation was 0.0678.
+With a fixed divisor, that shows the ratio of the survivors to h to 1 or 2%, whatever the signal. The spread of a pure noise step shows that ratio to 2% with 5,000 parameters, and to 0.14% with 1M.
+So it stays within the threat model's "roughly how many clients took part", but the dither does not hide it.
+
+### Accuracy
+
+Four hospitals trained networks with one hidden layer on a local cluster, with each release's own binary and Python package. Every repeat had the same initial weights and new noise.
+At these settings the uploads have 16 bits, and a step was about 4 kB of an 18 kB model. The figures are means, with the standard deviation of the repeats.
+
+| Data | Optimizer | Repeats of each | Version 3 | Version 4 | Difference, with its standard error |
+| --- | --- | --- | --- | --- | --- |
+| Heart, accuracy | SGD, rate 1 | 30 | 0.8076 ± 0.0092 | 0.8081 ± 0.0073 | +0.0005 ± 0.0021 |
+| | Adam, rate 0.01 | 30 | 0.8302 ± 0.0105 | 0.8319 ± 0.0080 | +0.0017 ± 0.0024 |
+| Diabetes, AUROC | SGD, rate 0.5, momentum 0.5 | 12 | 0.6321 ± 0.0012 | 0.6319 ± 0.0014 | −0.0002 ± 0.0005 |
+| | Adam, rate 0.005 | 12 | 0.6510 ± 0.0015 | 0.6498 ± 0.0022 | −0.0012 ± 0.0008 |
+
+No difference exceeds the spread of the repeats, or two standard errors.
+
+- **Heart:** the examples' split and fixed scaling; 4,501 parameters, 10 rounds, noise multiplier 4, clip norm 1, divisor 500.
+- **Diabetes:** the first encounter of 56,030 patients, 34 features; 4,609 parameters, 12 rounds, noise multiplier 12, clip norm 5. The AUROC weights each held-out patient equally.
+  A first try with Adam, without a negative initial bias for the rare label, reached 0.52 with version 3, which would have tested nothing. No other setting was tuned.
+
+### Faults
+
+Each trainer recorded the hash of its weights in every round. In all of these runs, the trainers agreed with each other and with `model download` of both releases, for every retained version:
+
+- agents, relays and Python packages of both releases in one round, and both releases' agents behind one relay; relays that were paused and killed; clients that missed versions;
+- six aggregators killed between commit and release, with Adam and 1.2M parameters, of which two successors were of version 3;
+- retained and evaluated versions across versions 16 and 32, and a noisy round that went back to an earlier version;
+- weights at the limits of float32, and learning rates and divisors of 10⁻³⁰ and 10³⁰;
+- a rolling upgrade from version 3, and a restore. After each, the size of Adam's steps continued the series of an undisturbed run.
+
+The last two found bugs outside the rounding: [an emptied evaluation report](bugs/restore-empties-evaluation-report.md), [programs that ended at their agent's upgrade](bugs/upgrade-ends-running-python-program.md),
+and [a race at an agent's shutdown](bugs/agent-shutdown-ends-program.md).

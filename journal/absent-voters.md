@@ -82,6 +82,10 @@ one or two of the restarted nodes have old states. No rule can shorten that time
 Then let C restart from a copy that predates x, and the partition move back. A, B and C see exactly stall 1, resume, and lose x. So a rule that ends stall 1 must make D and E wait for a readmission that A or B knows.
 With two old disks allowed in stalls 2 and 3, it must be known to three. Version 3 made the other choice. A restart during an outage is routine, whereas a partition that lasts 30 s and then moves with no second of overlap is not.
 
+The proof covers three voters, and five of which two fail. It does not by itself cover five voters of which D and E are absent and only A fails, so that four run. A commit on B, C, D and E is
+hidden only if B and C both return with old disks while D and E are unreachable again. So that wait is the price of resuming when two or three nodes restart while two are down, as when a
+second site reboots. That is more than the four stalls ask for. A rule that gave it up and let four of five readmit themselves was not designed.
+
 In both cases `status`, the alert and the log name `pomona node excuse`.
 
 ## Evidence

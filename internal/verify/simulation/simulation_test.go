@@ -27,6 +27,8 @@ const groupCount = 2
 // keyValueWorkload sets, deletes and reads random keys.
 type keyValueWorkload struct {
 	run *simulation.Simulation
+	// At probeTime, unless it is zero, each leader gets a command. A nearly idle group can otherwise get none for over 10 s.
+	probeTime time.Duration
 	// The counts below are of requests that started after the faults stopped.
 	commandCounts, queryCounts [groupCount]int
 	committedCounts            [groupCount]int
@@ -37,7 +39,18 @@ func (workload *keyValueWorkload) Start(run *simulation.Simulation) {
 	for groupID := range uint32(groupCount) {
 		// A nearly idle group exposes different defects than a busy one.
 		workload.scheduleRequest(groupID, []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, time.Second}[run.Random.IntN(3)])
+		if workload.probeTime != 0 {
+			run.Schedule(workload.probeTime, func() { workload.proposeProbe(groupID) })
+		}
 	}
+}
+
+func (workload *keyValueWorkload) proposeProbe(groupID uint32) {
+	workload.run.ReadReplicas(groupID, func(view simulation.ReplicaView, _ statestore.StateMachine) {
+		if view.IsLeader {
+			workload.run.ProposeAt(view.NodeID, groupID, []byte("probe=1"), func([]byte, error) {})
+		}
+	})
 }
 
 func (workload *keyValueWorkload) scheduleRequest(groupID uint32, meanInterval time.Duration) {
@@ -176,6 +189,7 @@ func TestReplicationEndsStallsAndLosesNothing(t *testing.T) {
 			stall.Delay, stall.HasBootRecords = time.Duration(random.Int64N(int64(2*time.Second))), seed%2 == 0
 		}
 		config.Stall, config.FaultDuration = &stall, stall.GetDuration()
+		config.Workload = &keyValueWorkload{probeTime: stall.GetResumeDeadline() - time.Second}
 		return config
 	}, "stall/resumed stall/waited fault/old_disk fault/empty_disk recovery/present_voters recovery/boot_record")
 }

@@ -29,10 +29,13 @@ type Stall struct {
 	MustResume bool
 }
 
-// GetDuration returns the least FaultDuration of a run.
-func (stall *Stall) GetDuration() time.Duration {
-	return stallStart + stall.Delay + stallRestartDelay + resumeTimeout + time.Second
+// GetResumeDeadline returns the time by which MustResume requires a commit in every group.
+func (stall *Stall) GetResumeDeadline() time.Duration {
+	return stallStart + stall.Delay + stallRestartDelay + resumeTimeout
 }
+
+// GetDuration returns the least FaultDuration of a run.
+func (stall *Stall) GetDuration() time.Duration { return stall.GetResumeDeadline() + time.Second }
 
 func (simulation *Simulation) startStall() {
 	stall := simulation.config.Stall

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -21,6 +22,9 @@ import (
 // This file applies each policy's ceiling, max_allowance_share, to studies and direct transactions.
 
 const ceilingRefusalPrefix = "one release exceeds the max_allowance_share of every policy: "
+
+// ceilingLookupTimeout bounds a budget read's wait for the catalog.
+const ceilingLookupTimeout = time.Second
 
 // UpdatePolicy implements LedgerService.
 func (service *Service) UpdatePolicy(
@@ -184,9 +188,19 @@ func applyCeilings(costUnits []uint64, policies []*pomonav1.Policy) error {
 	return nil
 }
 
-// restoreCeiling replaces the shard's copy of the policy in budget, which may be nil, with the node's, if it has one.
-func (service *Service) restoreCeiling(budget *pomonav1.GetBudgetResponse) {
-	if policies := service.policies.GetPolicies(); budget != nil && int(budget.Policy.GetId()) < len(policies) {
-		budget.Policy = policies[budget.Policy.GetId()]
+// restoreCeiling replaces the shard's copy of the policy in budget, which may be nil, with the node's. A node that lacks the
+// policy asks the catalog. A budget read must not depend on the catalog, so the shard's copy stays if that fails.
+func (service *Service) restoreCeiling(ctx context.Context, budget *pomonav1.GetBudgetResponse) {
+	if budget == nil {
+		return
+	}
+	policies, policyID := service.policies.GetPolicies(), int(budget.Policy.GetId())
+	if policyID >= len(policies) {
+		ctx, cancel := context.WithTimeout(ctx, ceilingLookupTimeout)
+		defer cancel()
+		policies, _ = service.policies.ListPolicies(ctx)
+	}
+	if policyID < len(policies) {
+		budget.Policy = policies[policyID]
 	}
 }

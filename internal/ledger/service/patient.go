@@ -145,7 +145,7 @@ func (service *Service) GetBudget(ctx context.Context, request *pomonav1.GetBudg
 		return nil, err
 	}
 	response, err := service.readBudget(ctx, token, request.IncludeStatement)
-	service.restoreCeiling(response)
+	service.restoreCeiling(ctx, response)
 	return response, err
 }
 

@@ -1,0 +1,9 @@
+# A budget read showed a policy without its ceiling
+
+**Found by** one failure of `TestDamagedMetadataFileStopsNodeOrIsHarmless` on a busy machine. After a start with a truncated `policies.cache`, `GetBudget` had the right
+balance, and a policy with `max_allowance_share` 0.
+
+**Cause.** A shard's copy of a policy has no ceiling, and the node replaces it with its cached one. If the shard recovered before the node had fetched the catalog's policies,
+the shard's copy was returned. Version 3 has the same code. The cause is from reading it: 12 more runs of the test passed without the fix.
+
+**Fix.** A node that lacks the policy asks the catalog, for at most a second. If the catalog does not answer, the read still returns the balance with the shard's copy.

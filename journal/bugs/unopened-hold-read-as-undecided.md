@@ -1,7 +1,8 @@
 # A read counted an ended transaction as reserved
 
-**Found by** `make acceptance DURATION=30s SEED=1`, whose check `reserved` had 12 violations among 120,920 reads. In the record, 11 were too high by exactly
-the cost of one committed transaction, and each of those transactions had a `ReserveBudget` call that timed out beside the successful one.
+**Found by** `make acceptance DURATION=30s SEED=1`, whose check `reserved` had 12 violations among 120,920 reads. In the record, each was too high by exactly
+the cost of one transaction with two tries. In 11, one of the `ReserveBudget` calls had timed out.
+Two more runs had 5 and 13. One extra hold of a recent try explains each of the 30 violations.
 
 **Cause.** A [small transaction](../transaction-batches.md) takes its holds before it is opened. If the call ends in between, nothing names that sequence number
 until its grant expires after 10 s. The retry replaces such a hold only if the hold reached the shard first. The decision group reported the number as undecided, so

@@ -101,6 +101,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Scheduling rounds, and moving them between aggregators](round-scheduling.md)
 - [Leases for many aggregators and many decision groups](aggregator-leases.md)
 - [Noticing that an aggregator has exited](aggregator-failover.md)
+- [Three sites on one machine](three-sites.md)
 - [The cost of a round at the ceiling](aggregator-speed.md)
 - [The 4 MB values of a round](round-data-path.md)
 - [What a 4 MB transfer costs](vector-transfers.md)

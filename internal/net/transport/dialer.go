@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"syscall"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -165,6 +166,10 @@ func requestTunnel(conn net.Conn, user *url.Userinfo, address string) error {
 	response, err := http.ReadResponse(reader, request) //nolint:bodyclose // The body is the tunnel.
 	if err != nil {
 		return err
+	}
+	// These are how a proxy reports that the destination refused its connection. It reports silence as 504.
+	if response.StatusCode == http.StatusBadGateway || response.StatusCode == http.StatusServiceUnavailable {
+		return fmt.Errorf("CONNECT status is %s: %w", response.Status, syscall.ECONNREFUSED)
 	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("CONNECT status is %s", response.Status)

@@ -152,6 +152,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Simulating the ledger](ledger-simulation.md)
 - [An independent check of the promises](independent-check.md)
 - [Checking the restore against the lost disks](disaster-check.md)
+- [Site faults on the combined version 4](site-faults.md)
 - [Failures known from similar systems](known-failures.md)
 - [The caveats of the second release](caveats.md)
 - [Injecting faults from outside](fault-injection.md)

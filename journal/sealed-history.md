@@ -32,7 +32,7 @@ Two of them only recognize retries, so version 4 keeps 16 bytes of each. The alt
 
 **Names by content, outside the epochs.** A restore then copies nothing, a fenced ledger can overwrite nothing, and a crashed sealer usually rewrites the
 same objects. Copying by listing was rejected, because a year has tens of millions of objects. An index is written after its children instead, so a copy
-skips each tree whose root is present. The price: a copy or a restore does not notice one damaged segment. The scrub and `backup verify` do.
+skips each tree whose root is present. The price: a copy or a restore does not notice one damaged segment. The scrub and `backup verify` do, and so does [the removal of a location](bugs/removal-leaves-a-damaged-segment.md).
 
 **The key's time.** The group refuses a UUIDv7 older than the latest key that it has dropped. Taken alone, that lets one key from a wrong clock block
 every hospital. So a key raises the limit to at most half the window's age before the drop.

@@ -79,7 +79,7 @@ func (cluster *fixture) checkHistory(expected historyCopy) {
 }
 
 func listHistoryObjects(location, kind string) []string {
-	return testutil.Must(filepath.Glob(filepath.Join(location, "history-*", "*."+kind+".*")))
+	return testutil.Must(filepath.Glob(filepath.Join(location, "history-*", "decision-*."+kind+".*")))
 }
 
 // The ledger starts with one location, and so drops nothing. What it answers then must hold through the migration, kills,
@@ -159,4 +159,27 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	restored.workDirectory = cluster.workDirectory
 	restored.restoreNodes(restored.LedgerNodes)
 	restored.checkHistory(expected)
+}
+
+func TestRemovalOfALocationSavesItsOnlyIntactSegment(t *testing.T) {
+	t.Parallel()
+	kept, removed := t.TempDir(), t.TempDir()
+	cluster := startFixtureWith(t, localcluster.Options{
+		Topology: singleNodeTopology, ArchiveLocations: []string{kept, removed}, WindowRecords: sealedWindowCount, WindowMinAgeS: 1,
+	})
+	tokens := makeTokens("patient", 200)
+	cluster.enrollTokens("standard", tokens)
+	cluster.chargeTransactions(tokens, 0, 3*sealedWindowCount)
+	cluster.waitUntilDropped()
+	// The first segment's records have left the node.
+	damagedPath := slices.MinFunc(listHistoryObjects(kept, "segment"), func(left, right string) int {
+		return strings.Compare(filepath.Base(left), filepath.Base(right))
+	})
+	intact := testutil.Must(os.ReadFile(damagedPath))
+	testutil.RequireNoError(t, os.WriteFile(damagedPath, intact[1:], 0o600))
+
+	testutil.Must(cluster.runCommand("admin", "archive", "remove", removed))
+	if stored := testutil.Must(os.ReadFile(damagedPath)); !bytes.Equal(stored, intact) {
+		t.Errorf("%s has %d bytes after the other location's removal, expected its %d intact bytes", damagedPath, len(stored), len(intact))
+	}
 }

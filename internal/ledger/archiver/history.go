@@ -255,8 +255,10 @@ func (archiver *Archiver) repairReadDamage(ctx context.Context) {
 	}
 }
 
-// copyHistory gives each of targets every group's sealed history, which source may have the only copy of.
+// copyHistory gives each of targets every group's sealed history, which source may have the only copy of. It reads
+// every object, because an intact index says nothing about the segments below it.
 func (archiver *Archiver) copyHistory(ctx context.Context, source, targets archive.Archive) error {
+	check := history.Check{Sources: source.Locations, ReadsAll: true, Repairs: true}
 	for index := range uint32(archiver.configuration.Ledger.DecisionGroupCount) {
 		result, err := archiver.Decisions.QueryDecisions(ctx, sharding.MakeDecisionGroupID(index), newHistoryQuery())
 		if err != nil {
@@ -264,8 +266,7 @@ func (archiver *Archiver) copyHistory(ctx context.Context, source, targets archi
 		}
 		store := history.Store{Key: targets.Key, DecisionGroup: index, Locations: targets.Locations}
 		// What no location has cannot be saved by keeping this one.
-		if err := store.CheckTree(ctx, result.GetHistoryPage().GetSealed().GetRoots(), history.Check{Sources: source.Locations, Repairs: true}); err != nil &&
-			!errors.Is(err, history.ErrLost) {
+		if err := store.CheckTree(ctx, result.GetHistoryPage().GetSealed().GetRoots(), check); err != nil && !errors.Is(err, history.ErrLost) {
 			return err
 		}
 	}

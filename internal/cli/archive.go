@@ -16,7 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 )
 
-// archiveUpdateTimeout covers the copying of a removed location, which each retry of the call continues.
+// archiveUpdateTimeout covers the copying of a removed location, and one read of the whole history.
 const archiveUpdateTimeout = 30 * time.Minute
 
 func (app *application) newArchiveCommand() *cobra.Command {

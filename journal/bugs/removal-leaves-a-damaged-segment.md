@@ -5,8 +5,9 @@ An operator who then reused that volume would lose records that no node has.
 
 **Cause.** The copy skipped each tree whose root the target had.
 
-**Options.** The manual told the operator to run `backup verify` first, which is no fix. Reading everything makes a removal as slow as that command, and a removal that
-times out changes nothing. We did not time it with a long history. A retry starts the reading again, so a history that takes longer than one call needs a cursor, which is not built.
+**Options.** The manual told the operator to run `backup verify` first, which is no fix. Reading everything makes a removal as slow as that command, and a retry starts the reading again.
+The first fix read everything twice within a call's 25 s. With 17 s for one read it never finished, and left the location without its marker. Now only the pass before
+the marker's deletion reads everything, and the call has 30 minutes. A history that takes longer needs a cursor, which is not built.
 
 **Fix.** A removal reads every object of the history in the remaining locations, and repairs it from the removed one.
 

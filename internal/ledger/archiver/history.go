@@ -255,10 +255,10 @@ func (archiver *Archiver) repairReadDamage(ctx context.Context) {
 	}
 }
 
-// copyHistory gives each of targets every group's sealed history, which source may have the only copy of. It reads
-// every object, because an intact index says nothing about the segments below it.
-func (archiver *Archiver) copyHistory(ctx context.Context, source, targets archive.Archive) error {
-	check := history.Check{Sources: source.Locations, ReadsAll: true, Repairs: true}
+// copyHistory gives each of targets every group's sealed history, which source may have the only copy of. With readsAll
+// it reads every object, because an intact index says nothing about the segments below it.
+func (archiver *Archiver) copyHistory(ctx context.Context, source, targets archive.Archive, readsAll bool) error {
+	check := history.Check{Sources: source.Locations, ReadsAll: readsAll, Repairs: true}
 	for index := range uint32(archiver.configuration.Ledger.DecisionGroupCount) {
 		result, err := archiver.Decisions.QueryDecisions(ctx, sharding.MakeDecisionGroupID(index), newHistoryQuery())
 		if err != nil {

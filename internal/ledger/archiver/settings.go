@@ -256,23 +256,23 @@ func (archiver *Archiver) retireLocation(ctx context.Context, removed *pomonav1.
 	} else if control.Records[source.Epoch] == nil {
 		return fmt.Errorf("archive location %s: %w", removed.Name, archive.ErrNoMarker)
 	}
-	copyObjects := func() error {
+	copyObjects := func(readsAll bool) error {
 		for _, target := range targets.Locations {
 			// The snapshots that follow the removal replace a damaged object.
 			if err := source.Backfill(ctx, target, archiver.groupIDs); err != nil && !errors.Is(err, repository.ErrCorrupt) {
 				return err
 			}
 		}
-		return archiver.copyHistory(ctx, source, targets)
+		return archiver.copyHistory(ctx, source, targets, readsAll)
 	}
 	// The first pass is the long one, and the location still counts meanwhile.
-	if err := copyObjects(); err != nil {
+	if err := copyObjects(true); err != nil {
 		return err
 	}
 	if err := source.Locations[0].DeleteMarker(ctx, source.Epoch, removed.Id); err != nil {
 		return err
 	}
-	if err := copyObjects(); err != nil {
+	if err := copyObjects(false); err != nil {
 		return err
 	}
 	return source.WriteRecord(ctx, record)

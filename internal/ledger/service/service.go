@@ -36,10 +36,16 @@ import (
 // for which a decision group keeps a staged value.
 const callTimeout = 25 * time.Second
 
+// archiveUpdateTimeout covers a location's removal, which reads the whole history, and starts again at each retry.
+const archiveUpdateTimeout = 30 * time.Minute
+
 // getCallTimeout lets a release finish wherever its commit did, although it stages up to three times the bytes.
 func getCallTimeout(procedure string) time.Duration {
-	if procedure == pomonav1connect.LedgerServiceReleaseModelProcedure {
+	switch procedure {
+	case pomonav1connect.LedgerServiceReleaseModelProcedure:
 		return 4 * callTimeout
+	case pomonav1connect.LedgerServiceUpdateArchiveProcedure:
+		return archiveUpdateTimeout
 	}
 	return callTimeout
 }

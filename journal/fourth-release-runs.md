@@ -44,3 +44,24 @@ failed the transactions' limit of 100 ms, and those of 2bf0dbb5 both latency lim
   So the [archive's cost](archive-cost.md) is still not isolated at full size.
 
 These runs measure the changes together. Each change's own entry has what it gained alone, where a small run on a shared machine could show that.
+
+## Small transactions
+
+`transactions.json` with seeds 7201 to 7203, 40,000 transactions each. The third pair's host was busy. The verdicts of 9dfda69e's first two runs were not kept.
+
+| | 54517a6 | 9dfda69e |
+| --- | --- | --- |
+| Ledger CPU a transaction, ms | 4.17, 4.62, 4.83 | 1.31, 1.34, 1.83 |
+| Transactions' p99, ms | 29, 32, 133 (**failed**) | 40, not kept, 48 |
+
+## Three sites
+
+`three_sites.json` at 9dfda69e, which still took [a proxy's 502](three-sites.md) for silence, so that a crash after a site's loss could stop every group.
+**Both runs failed, and are invalid** for a generator lag of 8 s. A third did not end within 600 s. The logs were not kept.
+
+| Seed | On time | Overhead p99, s | Longest reservation, s | Wait, s | First violation after the lag |
+| --- | --- | --- | --- | --- | --- |
+| 7201 | 73% | 31 | 230 | 332 | Check 4: transactions ended 225 s after their owner stopped |
+| 7202 | 33% | 34 | 406 | 2,095 | Check 3: a hot patient's read had 24,000,000,003 more units committed than prior spend and all known charges |
+
+Neither violation is diagnosed. The second may be commits whose outcome the overloaded checker never learned, or a real double charge.

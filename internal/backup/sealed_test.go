@@ -137,7 +137,8 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 
 	testutil.Must(cluster.runCommand("admin", "archive", "add", third))
 	testutil.Must(cluster.runCommand("admin", "archive", "remove", second))
-	testutil.RequireNoError(t, os.RemoveAll(second))
+	// A snapshot that began before the removal may still write there, without counting, so a recursive deletion could fail.
+	testutil.RequireNoError(t, os.Rename(second, second+".unmounted"))
 	cluster.createBackup()
 	cluster.destroyLedger()
 	// Only the location that was added last has this segment.
@@ -161,25 +162,51 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	restored.checkHistory(expected)
 }
 
-func TestRemovalOfALocationSavesItsOnlyIntactSegment(t *testing.T) {
-	t.Parallel()
-	kept, removed := t.TempDir(), t.TempDir()
+func startWithDroppedHistory(t *testing.T, locations ...string) *fixture {
 	cluster := startFixtureWith(t, localcluster.Options{
-		Topology: singleNodeTopology, ArchiveLocations: []string{kept, removed}, WindowRecords: sealedWindowCount, WindowMinAgeS: 1,
+		Topology: singleNodeTopology, ArchiveLocations: locations, WindowRecords: sealedWindowCount, WindowMinAgeS: 1,
 	})
 	tokens := makeTokens("patient", 200)
 	cluster.enrollTokens("standard", tokens)
 	cluster.chargeTransactions(tokens, 0, 3*sealedWindowCount)
 	cluster.waitUntilDropped()
-	// The first segment's records have left the node.
-	damagedPath := slices.MinFunc(listHistoryObjects(kept, "segment"), func(left, right string) int {
+	return cluster
+}
+
+// damageFirstSegment truncates location's copy of a segment that has left the node. isRepaired compares it with the original.
+func damageFirstSegment(t *testing.T, location string) (isRepaired func() bool) {
+	path := slices.MinFunc(listHistoryObjects(location, "segment"), func(left, right string) int {
 		return strings.Compare(filepath.Base(left), filepath.Base(right))
 	})
-	intact := testutil.Must(os.ReadFile(damagedPath))
-	testutil.RequireNoError(t, os.WriteFile(damagedPath, intact[1:], 0o600))
+	intact := testutil.Must(os.ReadFile(path))
+	testutil.RequireNoError(t, os.WriteFile(path, intact[1:], 0o600))
+	return func() bool { return bytes.Equal(testutil.Must(os.ReadFile(path)), intact) }
+}
 
+func TestRemovalOfALocationSavesItsOnlyIntactSegment(t *testing.T) {
+	t.Parallel()
+	kept, removed := t.TempDir(), t.TempDir()
+	cluster := startWithDroppedHistory(t, kept, removed)
+	isRepaired := damageFirstSegment(t, kept)
 	testutil.Must(cluster.runCommand("admin", "archive", "remove", removed))
-	if stored := testutil.Must(os.ReadFile(damagedPath)); !bytes.Equal(stored, intact) {
-		t.Errorf("%s has %d bytes after the other location's removal, expected its %d intact bytes", damagedPath, len(stored), len(intact))
+	if !isRepaired() {
+		t.Errorf("the first segment in %s is damaged after the other location's removal, expected a repair", kept)
 	}
+}
+
+// This test shows an open bug, and is expected to fail: a copy skips each tree whose root its target has.
+func TestBackupAndRestoreRepairADamagedSegmentInTheirTarget(t *testing.T) {
+	t.Parallel()
+	first := t.TempDir()
+	cluster := startWithDroppedHistory(t, first, t.TempDir())
+	cluster.createBackup()
+	isBackupRepaired := damageFirstSegment(t, filepath.Join(cluster.workDirectory, "repository"))
+	cluster.createBackup()
+	cluster.destroyLedger()
+	isLocationRepaired := damageFirstSegment(t, first)
+	testutil.Must(cluster.prepareRestore())
+	if isBackupRepaired() && isLocationRepaired() {
+		t.Fatal("both segments are repaired: the bug is fixed, so make this the expected result and delete the known issue")
+	}
+	t.Skip("expected failure: the command succeeds, and leaves the segment damaged")
 }

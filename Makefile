@@ -10,7 +10,7 @@ export GOEXPERIMENT ?= simd
 # Property tests use this seed; RAPID_SEED=0 draws a new one.
 export RAPID_SEED ?= 1
 
-.PHONY: build install demo test test-go test-packages test-simulation test-portable test-python python-environment
+.PHONY: build install demo test test-go test-packages test-load test-large test-simulation test-portable test-python python-environment
 .PHONY: lint lint-python simulate acceptance allowance-test disaster-test upgrade-test fuzz mutation-test model-check generate clean
 
 GO_BUILD = CGO_ENABLED=0 $(GO) build -trimpath
@@ -33,33 +33,46 @@ KERNEL_PACKAGES = ./internal/kernel ./internal/privacy/quantization ./internal/p
 
 test: test-go test-python
 
-# Go's default runs as many packages as there are CPUs, and as many tests in each. With a cluster for
-# each test, that starves the nodes until leases expire, so TEST_JOBS bounds both counts.
-# nproc prints OMP_NUM_THREADS if it is set, as it often is for PyTorch.
+# Go's default runs as many packages as there are CPUs, as many tests in each, and each process on every CPU. With a
+# cluster for each test, that starves the nodes until leases expire. So PACKAGE_JOBS packages run at once, each with
+# TEST_JOBS tests, and each process has TEST_CPUS threads. nproc prints OMP_NUM_THREADS if it is set, as it often is for PyTorch.
 JOBS ?= $(shell OMP_NUM_THREADS= nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+PACKAGE_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 2 : 6)))
 TEST_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 2 : 4)))
+TEST_CPUS ?= $(shell echo $$(($(JOBS) < 6 ? $(JOBS) : 6)))
+
+# See clustertest.RaceEnvironment, which gives this option to the processes that tests start.
+export GORACE ?= clear_shadow_mmap_threshold=25165824
 
 # Cluster tests run a binary that they build themselves, which the test cache does not track.
-GO_TEST = $(if $(RACE),CGO_ENABLED=1 )$(GO) test $(RACE) -count=1 -timeout 12m
+GO_TEST = GOMAXPROCS=$(TEST_CPUS) $(GO) test -count=1 -timeout 20m $(TEST_FLAGS)
+GO_RACE_TEST = $(if $(RACE),CGO_ENABLED=1 )$(GO_TEST) $(RACE)
 
 # These parts and test-python are independent, so make --jobs can run them at once.
-test-go: test-packages test-simulation test-portable
+test-go: test-packages test-load test-large test-simulation test-portable
 
-# A test of the load generator keeps about 1.5 CPUs busy, so those tests run one at a time. The largest model and
-# the largest responses are too slow for the race detector.
+# go test starts packages in the order of its arguments, so the slowest come first.
+SLOW_PACKAGES = ./internal/backup ./internal/ledger ./internal/ledger/coordinator ./internal/training/aggregator ./internal/cli/hospital \
+	./internal/ledger/membership ./internal/verify/mutation ./internal/verify/disaster
 test-packages:
 	$(if $(RACE),,$(warning testing without the race detector, which needs a C compiler))
-	$(GO_TEST) -p $(TEST_JOBS) -parallel $(TEST_JOBS) $$($(GO) list ./... | grep -Ev '/internal/verify/(simulation|bench|bench/fleet)$$')
-	$(GO_TEST) -p 1 -parallel 1 ./internal/verify/bench ./internal/verify/bench/fleet
-	$(if $(RACE),$(GO) test -count=1 -run TestLargestModel ./internal/training/aggregator)
-	$(if $(RACE),$(GO) test -count=1 -run 'TestOversizedBatchReads|TestStudyListJoinsPages' ./internal/ledger)
+	$(GO_RACE_TEST) -p $(PACKAGE_JOBS) -parallel $(TEST_JOBS) $(SLOW_PACKAGES) \
+		$$($(GO) list ./... | grep -Ev '/internal/verify/(simulation|bench|bench/fleet)$$')
 
-# A simulation runs in one goroutine, so the race detector would only slow it.
+# A test of the load generator keeps about 1.5 CPUs busy, so those tests run one at a time.
+test-load:
+	$(GO_RACE_TEST) -p 1 -parallel 1 ./internal/verify/bench ./internal/verify/bench/fleet
+
+# The largest model and the largest responses are too slow for the race detector.
+test-large:
+	$(if $(RACE),$(GO_TEST) -p 1 -run 'TestLargeModel|TestOversizedBatchReads|TestStudyListJoinsPages' ./internal/training/aggregator ./internal/ledger)
+
+# A simulation runs in one goroutine, so the race detector would only slow it. Its clock is simulated, so it can yield its CPUs.
 test-simulation:
-	GOGC=400 $(GO) test -count=1 -timeout 8m ./internal/verify/simulation
+	GOGC=400 nice env $(GO_TEST) ./internal/verify/simulation
 
 test-portable:
-	GOEXPERIMENT=nosimd $(GO) test -count=1 $(KERNEL_PACKAGES)
+	GOEXPERIMENT=nosimd $(GO_TEST) $(KERNEL_PACKAGES)
 
 # Runs SEEDS seeds of each simulation workload that matches WORKLOAD, in JOBS processes.
 FIRST_SEED ?= 1
@@ -82,14 +95,14 @@ disaster-test:
 	$(GO) test -count=1 -timeout 0 -parallel $(TEST_JOBS) -v -run 'TestRestoreKeepsItsGuarantees/($(SCENARIO))' ./internal/verify/disaster \
 		-moments $(MOMENTS) -seed $(FIRST_SEED) -check-times
 
-# Upgrades a loaded cluster from the release at OLD_POMONA in each order of roles, and tries each rollback.
-# That release's pomona-bench must be beside it.
 # Checks projects' grants under faults, and 600 studies that arrive in two minutes. OLD_POMONA repeats those with an earlier release.
 allowance-test:
 	$(GO) test -count=1 -timeout 0 -v ./internal/verify/allowance -seed $(FIRST_SEED) -fault-duration 25s -arrival-duration 120s
 	$(if $(OLD_POMONA),$(GO) test -count=1 -timeout 0 -v -run Arriving ./internal/verify/allowance \
 		-seed $(FIRST_SEED) -arrival-duration 120s -old-binary '$(abspath $(OLD_POMONA))')
 
+# Upgrades a loaded cluster from the release at OLD_POMONA in each order of roles, and tries each rollback.
+# That release's pomona-bench must be beside it.
 upgrade-test: build
 	JOBS=$(TEST_JOBS) internal/verify/bench/upgrade/run-all '$(OLD_POMONA)' --replicas $(REPLICAS)
 
@@ -109,15 +122,17 @@ DEFECT ?= .
 mutation-test:
 	$(GO) test -count=1 -timeout 0 -parallel 2 -v -run 'TestEachDefectIsCaught/($(DEFECT))' ./internal/verify/mutation -mutate
 
-PYTHON_MODULES = build hatchling mypy pip pytest ruff safetensors sklearn torch
+PYTHON_MODULES = build hatchling matplotlib mypy pandas pip pytest ruff safetensors sklearn tensorboard tomli_w torch tqdm
 CHECK_PYTHON_MODULES = $(PYTHON) -c 'import importlib.util, sys; sys.exit(not all(map(importlib.util.find_spec, sys.argv[1:])))' $(PYTHON_MODULES) 2>/dev/null
 
-# pytest runs one test at a time, so each file gets its own process, and PYTHON_JOBS of them run at once.
+# pytest runs one test at a time, so each file gets its own process, and PYTHON_JOBS of them run at once, slowest first.
 # REQUIRE_PYTHON=1 fails instead of skipping.
 PYTHON_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 4)))
+SLOW_PYTHON_TESTS = $(patsubst %,python/tests/test_%.py,differential allowlist training runner)
+PYTHON_TESTS = $(SLOW_PYTHON_TESTS) $(filter-out $(SLOW_PYTHON_TESTS),$(wildcard python/tests/test_*.py))
 test-python:
-	@if $(CHECK_PYTHON_MODULES); then echo python/tests/test_*.py | xargs -n 1 -P $(PYTHON_JOBS) sh -c \
-		'if output=$$($(PYTHON) -m pytest --quiet "$$0" 2>&1); \
+	@if $(CHECK_PYTHON_MODULES); then echo $(PYTHON_TESTS) | xargs -n 1 -P $(PYTHON_JOBS) sh -c \
+		'if output=$$($(PYTHON) -m pytest --quiet --tb=short "$$0" 2>&1); \
 		then echo "ok   $$0 $$(echo "$$output" | tail -n 1)"; else echo "FAIL $$0"; echo "$$output"; exit 1; fi'; else \
 		echo "SKIPPED the Python tests: $(PYTHON) lacks one of $(PYTHON_MODULES). 'make python-environment' installs them."; \
 		test -z "$(REQUIRE_PYTHON)"; fi
@@ -126,7 +141,8 @@ test-python:
 python-environment:
 	@if $(CHECK_PYTHON_MODULES); then echo "$(PYTHON) has every package"; elif command -v micromamba >/dev/null; then \
 		micromamba create --yes --quiet --prefix "$(CURDIR)/.venv" --override-channels --channel conda-forge python=3.11 \
-			'pytorch-cpu=2.13' 'mypy=2.3' 'ruff=0.16' hatchling numpy pip pytest python-build safetensors scikit-learn; \
+			'pytorch-cpu=2.13' 'mypy=2.3' 'ruff=0.16' hatchling matplotlib-base numpy pandas pip pytest python-build safetensors \
+			scikit-learn tensorboard tomli-w tqdm; \
 	else python3 -m venv .venv && .venv/bin/python -m pip install --editable './python[dev]'; fi
 
 lint-python:
@@ -140,7 +156,7 @@ lint:
 	GOEXPERIMENT=nosimd golangci-lint run --allow-parallel-runners ./internal/kernel
 
 model-check:
-	spec/check
+	nice spec/check
 
 generate:
 	buf generate

@@ -7,7 +7,9 @@ inputs:
       - api/pomona/state/v1/decision.proto
       - api/pomona/state/v1/history.proto
       - api/pomona/state/v1/grant.proto
+      - api/pomona/state/v1/growth.proto
       - api/pomona/state/v1/shard.proto
+      - api/pomona/state/v1/tuning.proto
       - api/pomona/state/v1/restore.proto
       - api/pomona/v1/outcome.proto
 plugins:

@@ -63,40 +63,44 @@ func (run *run) sendRestrictedCalls(ctx context.Context) {
 	}
 }
 
-func (run *run) readAccessLog(ctx context.Context) error {
+func (run *run) readAccessLog(ctx context.Context) (records []AccessRecord, err error) {
+	layout, err := run.operator.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+	if err != nil {
+		return nil, err
+	}
 	for kind, groupCount := range map[pomonav1.GroupKind]uint32{
-		pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD: shardCount, pomonav1.GroupKind_GROUP_KIND_DECISION: decisionGroupCount,
+		pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD: shardCount, pomonav1.GroupKind_GROUP_KIND_DECISION: layout.DecisionGroupCount,
 	} {
 		for group := range groupCount {
-			if err := run.readAccessRecords(ctx, kind, group); err != nil {
-				return err
+			if records, err = run.appendAccessRecords(ctx, records, kind, group); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return records, nil
 }
 
-func (run *run) readAccessRecords(ctx context.Context, kind pomonav1.GroupKind, group uint32) error {
+func (run *run) appendAccessRecords(ctx context.Context, records []AccessRecord, kind pomonav1.GroupKind, group uint32) ([]AccessRecord, error) {
 	var cursor []byte
 	for {
 		request := &pomonav1.ListAccessRecordsRequest{GroupKind: kind, GroupIndex: group, Cursor: cursor}
 		page, err := run.auditor.ListAccessRecords(ctx, request)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, record := range page.Records {
 			patients, patientsErr := client.DecodePatientSet(record.PatientSet)
 			uncharged, unchargedErr := client.DecodePatientSet(record.UnchargedPatientSet)
 			if err := errors.Join(patientsErr, unchargedErr); err != nil {
-				return err
+				return nil, err
 			}
-			run.record.AccessRecords = append(run.record.AccessRecords, AccessRecord{
+			records = append(records, AccessRecord{
 				record.Kind, record.Actor, record.Hospital, record.Transaction.GetTransaction().GetKey(), record.TimeUnixMs,
 				record.Transaction.GetState(), patients, uncharged,
 			})
 		}
 		if cursor = page.NextCursor; len(cursor) == 0 {
-			return nil
+			return records, nil
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (cluster *cluster) getAccountDirectory(hospital int) string {
 	return cluster.getPath("accounts", formatHospitalName(hospital))
 }
 
-// reconcileAccounts records the rows of tracked patients. The command's exit code covers the bulk patients.
+// reconcileAccounts records the rows of tracked patients. The command's exit code covers the bulk patients and those of the tables.
 func (run *run) reconcileAccounts(ctx context.Context) error {
 	cluster := run.cluster
 	for index := range hospitalCount {
@@ -58,7 +58,7 @@ func (run *run) reconcileAccounts(ctx context.Context) error {
 					return fmt.Errorf("column %s of %s: %w", column, path, err)
 				}
 			}
-			if !run.record.Patients[row.Patient].Bulk {
+			if !run.record.Patients[row.Patient].Bulk && !run.tablePatients[row.Patient] {
 				run.record.AccountRows = append(run.record.AccountRows, row)
 			}
 		}

@@ -22,7 +22,7 @@ func addFinalReads(record *Record) {
 	first.Key, first.State, first.Uncharged = "key", stateCommitted, []uint32{1}
 	addAccess(accessWithdrawal, hospital, withdrawnPatient)
 	for range hospitalCount + len(record.PriorStatements) {
-		addAccess(accessEnrollment, hospital, record.listTrackedPatients()...)
+		addAccess(accessEnrollment, hospital, slices.Sorted(slices.Values(record.listTrackedPatients()))...)
 	}
 	for _, read := range slices.Concat(record.BudgetReads[:1], record.FinalBudgets) {
 		addAccess(accessStatement, auditor, read.Patient)

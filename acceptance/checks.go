@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log"
 	"slices"
+	"sync"
 )
 
 // reporter receives one violation.
@@ -46,20 +47,33 @@ var checks = []struct {
 	{"auditor-only", checkAuditorOnly},
 	{"accounts", checkAccounts},
 	{"restore", checkRestore},
+	{"losses", checkLosses},
+	{"archive", checkArchiveOutages},
+	{"history", checkSealedHistory},
+	{"projects", checkProjects},
+	{"bundles", checkBundles},
+	{"statistics", checkStatistics},
 	{"version", checkClusterVersions},
 	{"secrecy", checkTokenSecrecy},
 	{"progress", checkProgress},
 	{"coverage", checkCoverage},
 }
 
-// findViolations returns the violations of each check that has any.
+// findViolations returns the violations of each check that has any. The checks only read analysis, and run concurrently.
 func findViolations(analysis *analysis) map[string][]string {
 	violations := map[string][]string{}
+	var mutex sync.Mutex
+	var running sync.WaitGroup
 	for _, entry := range checks {
-		entry.check(analysis, func(format string, arguments ...any) {
-			violations[entry.name] = append(violations[entry.name], fmt.Sprintf(format, arguments...))
+		running.Go(func() {
+			entry.check(analysis, func(format string, arguments ...any) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				violations[entry.name] = append(violations[entry.name], fmt.Sprintf(format, arguments...))
+			})
 		})
 	}
+	running.Wait()
 	return violations
 }
 
@@ -167,6 +181,15 @@ func countEvents(analysis *analysis) []eventCount {
 		{"restricted calls", len(analysis.RestrictedCalls), hasFullLoad},
 		{"account rows", len(analysis.AccountRows), true},
 		{"patients admitted after the restore", len(analysis.Restore.Admitted), true},
+		{"losses under load", analysis.Losses.Count, hasFullLoad},
+		{"commits between the losses", countMatches(analysis.Losses.Calls, func(call LossCall) bool { return call.IsCommitted }), hasFullLoad},
+		{"rounds between the losses", len(analysis.Losses.Charges), hasFullLoad},
+		{"enrollments between the losses", len(analysis.Losses.Patients), hasFullLoad},
+		{"records that the nodes dropped", int(analysis.SealedHistory.DroppedCount), false},
+		{"decision groups", len(analysis.AuditLogs), true},
+		{"studies that got a grant", countMatches(analysis.ProjectStudies, func(study *ProjectStudy) bool { return !study.IsRefused }), hasFullLoad},
+		{"studies that the project refused", countMatches(analysis.ProjectStudies, func(study *ProjectStudy) bool { return study.IsRefused }), hasFullLoad},
+		{"figures of statistics", len(analysis.Statistics.Figures), hasPython && hasFullLoad},
 		{"budget reads", len(analysis.BudgetReads), true},
 		{"batched budget reads", countMatches(analysis.BudgetReads, BudgetRead.isBatched), true},
 		{"provisional budget reads", countMatches(analysis.BudgetReads, func(read BudgetRead) bool { return read.Provisional }), false},

@@ -299,6 +299,10 @@ func TestValidRecordsHaveNoViolation(t *testing.T) {
 		"unmodified":             func(*Record) {},
 		"with Python rounds":     addPythonStudy,
 		"with a merge":           addValidMerge,
+		"with losses":            addLosses,
+		"with sealed history":    addSealedHistory,
+		"with a project":         addProject,
+		"with statistics":        addStatistics,
 		"with later prior spend": addPriorStatements,
 		"a file repeats a token": func(r *Record) { r.Withdrawals = slices.Repeat(r.Withdrawals, 2) },
 		"time without a majority does not count": func(r *Record) {
@@ -321,7 +325,7 @@ func TestValidRecordsHaveNoViolation(t *testing.T) {
 
 func TestEachCheckReportsItsDefects(t *testing.T) {
 	isTested := map[string]bool{}
-	for index, defect := range slices.Concat(pythonDefects, defects, featureDefects, sequenceDefects, readDefects) {
+	for index, defect := range slices.Concat(pythonDefects, defects, featureDefects, sequenceDefects, readDefects, archiveDefects, studyDefects) {
 		record := newValidRecord()
 		if index < len(pythonDefects) {
 			addPythonStudy(record)

@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -34,12 +36,13 @@ const (
 	hospitalCount      = 4
 	relayCount         = 2 // one each, for the first hospitals
 	shardCount         = 4
-	decisionGroupCount = 2
+	decisionGroupCount = 2 // until addDecisionGroups doubles it
 )
 
 // server is one `pomona ROLE run` or Python program. Only the goroutine that injects faults starts and signals it.
 type server struct {
 	name, role, address  string
+	site                 string // empty at a hospital
 	metricsAddress       string
 	command, environment []string
 	exitErr              error // valid once exited is closed
@@ -60,6 +63,7 @@ type cluster struct {
 	host           string
 	servers        map[string][]*server // by role
 	network        *network
+	bucket         *bucket
 	reportIncident func(format string, arguments ...any)
 }
 
@@ -80,10 +84,15 @@ func (cluster *cluster) runCommand(ctx context.Context, arguments ...string) err
 	return err
 }
 
+func (cluster *cluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, cluster.binary, arguments...)
+	command.Env = slices.Concat(os.Environ(), cluster.listBucketVariables("operator"), []string{"POMONA_CONFIG=" + cluster.getPath("admin.toml")})
+	return command
+}
+
 // readCommandOutput is runCommand, and returns the standard output.
 func (cluster *cluster) readCommandOutput(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, cluster.binary, arguments...)
-	command.Env = append(os.Environ(), "POMONA_CONFIG="+cluster.getPath("admin.toml"))
+	command := cluster.newCommand(ctx, arguments...)
 	var errorOutput strings.Builder
 	command.Stderr = &errorOutput
 	output, err := command.Output()
@@ -94,10 +103,10 @@ func (cluster *cluster) readCommandOutput(ctx context.Context, arguments ...stri
 }
 
 // createDeployment takes the keys and configurations of a development cluster, discards its data and archive,
-// adds relays and proxies, and initializes the ledger nodes. It starts no server.
+// adds relays, proxies, sites and a bucket, and initializes the ledger nodes. It starts no server.
 func (cluster *cluster) createDeployment(ctx context.Context) error {
 	cluster.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250))
-	cluster.network = &network{namesByAddress: map[string]string{}, blockedLinks: map[link]bool{}}
+	cluster.network = &network{namesByAddress: map[string]string{}, blockedLinks: map[link]bool{}, delaysByLink: map[link]time.Duration{}}
 	cluster.servers = map[string][]*server{}
 	upErr := cluster.runCommand(ctx, "dev", "up", "--dir", cluster.directory,
 		"--ledger-nodes", strconv.Itoa(initialNodeCount), "--standby-nodes", strconv.Itoa(standbyNodeCount),
@@ -121,6 +130,15 @@ func (cluster *cluster) createDeployment(ctx context.Context) error {
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(string(content), "127.0.0.1:", cluster.host+":")), 0o600); err != nil {
 			return err
 		}
+	}
+	if err := errors.Join(cluster.startBucket(ctx), cluster.editLedgerTables(func(ledger, archive map[string]any) {
+		for index, node := range ledger["nodes"].([]any) {
+			node.(map[string]any)["zone"] = getSite(roleLedger, index)
+		}
+		archive["locations"], archive["zones"] = []string{cluster.getPath(archiveDirectory), bucketLocation}, map[string]string{bucketLocation: bucketSite}
+		archive["snapshot_interval_s"], archive["window_records"] = 30, windowRecordCount
+	})); err != nil {
+		return err
 	}
 	for index := range relayCount {
 		// The ports are below the range from which the kernel assigned the others.
@@ -149,6 +167,25 @@ func (cluster *cluster) createDeployment(ctx context.Context) error {
 	return os.WriteFile(cluster.getPath("trainer.py"), trainerScript, 0o600)
 }
 
+// editLedgerTables applies edit to the tables [ledger] and [ledger.archive] of every ledger node.
+func (cluster *cluster) editLedgerTables(edit func(ledger, archive map[string]any)) error {
+	for index := range initialNodeCount + standbyNodeCount {
+		path := cluster.getPath(fmt.Sprintf("ledger-%d.toml", index+1))
+		var settings map[string]any
+		content, err := os.ReadFile(path)
+		if err := errors.Join(err, toml.Unmarshal(content, &settings)); err != nil {
+			return err
+		}
+		ledger := settings["ledger"].(map[string]any)
+		edit(ledger, ledger["archive"].(map[string]any))
+		content, err = toml.Marshal(settings)
+		if err := errors.Join(err, os.WriteFile(path, content, 0o600)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // addPrincipal certifies a relay or client of a hospital, and writes NAME.toml with settings added.
 func (cluster *cluster) addPrincipal(role string, hospital int, name string, settings map[string]any) error {
 	operator, err := client.LoadConfig(cluster.getPath("admin.toml"))
@@ -165,7 +202,7 @@ func (cluster *cluster) addPrincipal(role string, hospital int, name string, set
 func formatHospitalName(index int) string { return fmt.Sprintf("hospital-%d", index) }
 
 func (cluster *cluster) addServer(ctx context.Context, role string, index int) error {
-	added := &server{name: fmt.Sprintf("%s-%d", role, index), role: role}
+	added := &server{name: fmt.Sprintf("%s-%d", role, index), role: role, site: getSite(role, index)}
 	if role == roleLedger {
 		added.nodeID = uint64(index + 1)
 		added.name = fmt.Sprintf("%s-%d", role, added.nodeID)
@@ -182,7 +219,10 @@ func (cluster *cluster) addServer(ctx context.Context, role string, index int) e
 		return err
 	}
 	added.address = settings.Server.ListenAddress
-	added.command, added.environment = []string{cluster.binary, role, "run", "--config", path}, []string{"GOMAXPROCS=2"}
+	added.command, added.environment = []string{cluster.binary, role, "run", "--config", path}, append(cluster.listBucketVariables(added.name), "GOMAXPROCS=2")
+	if added.site != "" && role != roleLedger {
+		content = fmt.Appendf(nil, "zone = %q\n%s", added.site, content)
+	}
 	added.metricsAddress = fmt.Sprintf("%s:%d", cluster.host, 7500+len(cluster.listServers()))
 	if role != roleAgent {
 		cluster.network.registerAddress(added.address, added.name)

@@ -78,7 +78,7 @@ func (injector *injector) injectScenarios(ctx context.Context, selected []scenar
 		}
 		appendLocked(run, &run.record.Faults, Fault{Interval{start, run.getTime()}, next.name, next.majorityAtRisk})
 		if err == nil {
-			err = errors.Join(injector.waitForReleases(ctx), injector.waitForPythonClients(ctx))
+			err = errors.Join(injector.waitForReleases(ctx), injector.waitForPythonClients(ctx), run.waitForArchive(ctx))
 		}
 		if err != nil {
 			return fmt.Errorf("scenario %s at %s: %w", next.name, start, err)
@@ -90,6 +90,9 @@ func (injector *injector) injectScenarios(ctx context.Context, selected []scenar
 // restoreCluster ends every fault, and waits until the status shows no impaired replica.
 func (injector *injector) restoreCluster(ctx context.Context) error {
 	injector.cluster.network.unblockLinks()
+	if err := injector.cluster.repairLocations(); err != nil {
+		return err
+	}
 	for _, target := range injector.cluster.listServers() {
 		signalServers(syscall.SIGCONT, target)
 		if !slices.Contains(injector.removedNodes, target) {

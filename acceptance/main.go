@@ -23,7 +23,7 @@ type options struct {
 	binary, python, scenarioPattern string
 	duration                        time.Duration
 	seed                            uint64
-	replicaCount                    int
+	replicaCount, lossCount         int
 }
 
 func main() {
@@ -34,6 +34,7 @@ func main() {
 	flag.DurationVar(&options.duration, "duration", 3*time.Minute, "how long to inject faults")
 	flag.Uint64Var(&options.seed, "seed", 0, "seed of the faults and the load; 0 draws one")
 	flag.IntVar(&options.replicaCount, "replicas", 3, "replicas of each group: 3 or 5")
+	flag.IntVar(&options.lossCount, "losses", 2, "how often to destroy and restore the ledger under load, after the faults")
 	flag.StringVar(&options.scenarioPattern, "scenario", "", "regular expression that selects fault scenarios by name")
 	recordPath := flag.String("check", "", "check this saved record.json instead of running a cluster")
 	flag.Parse()
@@ -74,8 +75,9 @@ func checkSavedRecord(path string) error {
 
 // runAndCheck deletes its directory only if the run passes.
 func runAndCheck(options options) error {
-	if options.replicaCount != 3 && options.replicaCount != 5 || options.duration < time.Second {
-		return fmt.Errorf("-replicas is %d and -duration is %s, expected 3 or 5 and at least 1s", options.replicaCount, options.duration)
+	if options.replicaCount != 3 && options.replicaCount != 5 || options.duration < time.Second || options.lossCount < 1 {
+		return fmt.Errorf("-replicas is %d, -duration is %s and -losses is %d, expected 3 or 5, at least 1s and at least 1",
+			options.replicaCount, options.duration, options.lossCount)
 	}
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer cancel()
@@ -94,7 +96,7 @@ func runAndCheck(options options) error {
 	}
 	log.Printf("seed %d, duration %s, %d replicas, directory %s", options.seed, options.duration, options.replicaCount, directory)
 	run := newRun(options, directory)
-	runErr := run.executePhases(ctx, selected)
+	runErr := run.executePhases(ctx, selected, options.lossCount)
 	if runErr != nil {
 		run.record.AbortReason = runErr.Error()
 	}

@@ -20,6 +20,7 @@ type network struct {
 	mutex          sync.Mutex
 	namesByAddress map[string]string
 	blockedLinks   map[link]bool
+	delaysByLink   map[link]time.Duration
 	proxyCount     atomic.Int32
 }
 
@@ -35,17 +36,31 @@ func (network *network) blockLink(source, destination string) {
 	network.blockedLinks[link{source, destination}] = true
 }
 
+// delayLinks adds delay to each forwarded read of at most 32 KiB, and so also limits the links' rate.
+func (network *network) delayLinks(links []link, delay time.Duration) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	for _, direction := range links {
+		network.delaysByLink[direction] = delay
+	}
+}
+
+// unblockLinks also ends every delay.
 func (network *network) unblockLinks() {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	clear(network.blockedLinks)
+	clear(network.delaysByLink)
 }
 
 func (network *network) waitUntilUnblocked(ctx context.Context, direction link) {
 	for {
 		network.mutex.Lock()
-		blocked := network.blockedLinks[direction]
+		blocked, delay := network.blockedLinks[direction], network.delaysByLink[direction]
 		network.mutex.Unlock()
+		if delay > 0 {
+			sleepFor(ctx, delay)
+		}
 		if !blocked || !sleepFor(ctx, 20*time.Millisecond) {
 			return
 		}

@@ -162,10 +162,12 @@ func (cluster *cluster) readUsedRoundCount(ctx context.Context, index int) (int,
 	if err := errors.Join(err, json.Unmarshal(output, &result)); err != nil {
 		return 0, fmt.Errorf("the approvals of agent-%d: %w", index, err)
 	}
-	if len(result.Approvals) != 1 {
-		return 0, fmt.Errorf("agent-%d has the approvals %+v, expected only that of study %s", index, result.Approvals, pythonStudy)
+	for _, approval := range result.Approvals {
+		if approval.Study == pythonStudy && len(result.Approvals) == 2 {
+			return approval.UsedRoundCount, nil
+		}
 	}
-	return result.Approvals[0].UsedRoundCount, nil
+	return 0, fmt.Errorf("agent-%d has the approvals %+v, expected those of %s and %s", index, result.Approvals, pythonStudy, statisticsStudy)
 }
 
 // waitForPythonClients waits until each daemon is a survivor of a new version.

@@ -38,7 +38,7 @@ func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
 	var readers errgroup.Group
 	for sleepFor(ctx, 60*time.Millisecond) {
 		patient, study := run.drawPatient(random), drawElement(random, studyNames)
-		kind, group := random.IntN(10), random.Uint32N(decisionGroupCount)
+		kind, group := random.IntN(10), random.Uint32N(2*decisionGroupCount)
 		readers.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 			defer cancel()
@@ -195,6 +195,19 @@ func (run *run) readAllBudgets(ctx context.Context) error {
 	return readers.Wait()
 }
 
+func (run *run) waitForFinalAttempts(ctx context.Context, study string) (attempts []AttemptRead) {
+	if err := waitUntil(ctx, func(ctx context.Context) (err error) {
+		attempts, err = run.listAttempts(ctx, study, 1)
+		if slices.ContainsFunc(attempts, func(read AttemptRead) bool { return read.isUndecided() || read.State == stateCommitted }) {
+			return errors.New("an attempt is undecided, or charged and not released")
+		}
+		return err
+	}); err != nil {
+		run.reportIncident("study %s: %v", study, err)
+	}
+	return attempts
+}
+
 // readFinalState waits for the holds to end without an aggregator, and then starts the aggregators,
 // which must release every charged round without its clients.
 func (run *run) readFinalState(ctx context.Context, injector *injector) error {
@@ -209,17 +222,7 @@ func (run *run) readFinalState(ctx context.Context, injector *injector) error {
 		return err
 	}
 	for study := range run.record.Studies {
-		var attempts []AttemptRead
-		if err := waitUntil(ctx, func(ctx context.Context) (err error) {
-			attempts, err = run.listAttempts(ctx, study, 1)
-			if slices.ContainsFunc(attempts, func(read AttemptRead) bool { return read.isUndecided() || read.State == stateCommitted }) {
-				return errors.New("an attempt is undecided, or charged and not released")
-			}
-			return err
-		}); err != nil {
-			run.reportIncident("study %s: %v", study, err)
-		}
-		run.record.FinalAttempts = append(run.record.FinalAttempts, attempts...)
+		run.record.FinalAttempts = append(run.record.FinalAttempts, run.waitForFinalAttempts(ctx, study)...)
 		if err := run.readNewVersions(ctx, study); client.GetErrorReason(err) != pomonav1.ErrorReason_ERROR_REASON_NOT_FOUND {
 			return err
 		}
@@ -233,11 +236,14 @@ func (run *run) readFinalState(ctx context.Context, injector *injector) error {
 	if err := run.readAllBudgets(ctx); err != nil {
 		run.reportIncident("final budgets: %v", err)
 	}
-	var listErr error
+	var listErr, auditErr, accessErr error
 	run.record.ListedBudgets, listErr = run.listSettledBudgets(ctx)
 	run.sendRestrictedCalls(ctx)
 	transactionErr := run.readTransactions(ctx, func(transaction *Transaction) *Outcome { return &transaction.Final })
-	return errors.Join(listErr, transactionErr, run.readAuditLogs(ctx), run.readAccessLog(ctx), run.reconcileAccounts(ctx))
+	loadErr := errors.Join(run.readStatistics(ctx), run.readSettledProject(ctx))
+	run.record.AuditLogs, auditErr = run.readAuditLogs(ctx)
+	run.record.AccessRecords, accessErr = run.readAccessLog(ctx)
+	return errors.Join(listErr, transactionErr, loadErr, auditErr, accessErr, run.reconcileAccounts(ctx))
 }
 
 // verifyReceipt requires that the latest version's receipt verifies with that version, and not with the previous one.
@@ -281,19 +287,20 @@ func (run *run) readTransactions(ctx context.Context, getField func(*Transaction
 	return readers.Wait()
 }
 
-func (run *run) readAuditLogs(ctx context.Context) error {
-	for group := range uint32(decisionGroupCount) {
+func (run *run) readAuditLogs(ctx context.Context) (logs [][]AuditEntry, err error) {
+	layout, err := run.operator.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+	for group := range layout.GetDecisionGroupCount() {
 		var entries []AuditEntry
 		for {
 			response, err := run.operator.ListAuditRecords(ctx,
 				&pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: uint64(len(entries))})
 			if err != nil {
-				return err
+				return nil, err
 			}
 			for _, serialized := range response.Records {
 				var record pomonav1.AuditRecord
 				if err := proto.Unmarshal(serialized, &record); err != nil {
-					return err
+					return nil, err
 				}
 				subject := record.Outcome.GetTransaction().GetKey()
 				if attempt := record.Outcome.GetAttempt(); attempt != nil {
@@ -314,7 +321,7 @@ func (run *run) readAuditLogs(ctx context.Context) error {
 				break
 			}
 		}
-		run.record.AuditLogs = append(run.record.AuditLogs, entries)
+		logs = append(logs, entries)
 	}
-	return nil
+	return logs, err
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordFormatVersion = 5
+	recordFormatVersion = 6
 	never               = time.Duration(math.MaxInt64)
 
 	stateOpen      = pomonav1.OutcomeState_OUTCOME_STATE_OPEN
@@ -46,6 +46,11 @@ type Record struct {
 	Sequences     []*Sequence
 	Refusals      []Refusal
 
+	ArchiveOutages []ArchiveOutage
+	ProjectStudies []*ProjectStudy
+	ProjectReads   []ProjectRead
+	Statistics     Statistics
+
 	PriorStatements []PriorStatement // in order of time, without overlap
 	ClusterVersions []uint32         // in order of time, one for each recovery of the cluster
 	ResumeCount     int              // calls that may have resumed noisyStudy
@@ -69,7 +74,10 @@ type Record struct {
 	// RestrictedCalls has the result of each call, by another role, that only an auditor may make.
 	RestrictedCalls map[string]pomonav1.ErrorReason
 
-	Restore Restore
+	// These are of the restored ledger, in this order.
+	Restore       Restore
+	Losses        Losses
+	SealedHistory SealedHistory
 
 	// AbortReason is the error that ended the run early. The checks need a complete record.
 	AbortReason string

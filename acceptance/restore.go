@@ -60,13 +60,8 @@ func (run *run) restoreLedger(ctx context.Context) error {
 	stopServers(syscall.SIGKILL, cluster.listServers()...)
 	err := errors.Join(auditErr, backupErr, os.Rename(cluster.getPath("data"), cluster.getPath("lost-data")),
 		os.WriteFile(auditPath, auditLog, 0o600), cluster.runCommand(ctx, "backup", "verify", firstNode))
-	if err := errors.Join(err, cluster.runCommand(ctx, "restore", "prepare", firstNode)); err != nil {
+	if err := errors.Join(err, cluster.restoreFromArchive(ctx)); err != nil {
 		return err
-	}
-	for _, node := range cluster.servers[roleLedger] {
-		if err := cluster.restoreNode(ctx, node); err != nil {
-			return err
-		}
 	}
 	if run.record.Restore.Budgets, err = run.listSettledBudgets(ctx); err != nil {
 		return err
@@ -77,20 +72,33 @@ func (run *run) restoreLedger(ctx context.Context) error {
 		cluster.runCommand(ctx, "audit", "verify", auditPath, "--live", auditor), run.reserveAfterRestore(ctx))
 }
 
-// restoreNode applies the restore and starts the node, if it is a member. A standby of the configuration or a replaced
-// node may be refused as no member. The restored ledger does not serve if it lacks a member.
-func (cluster *cluster) restoreNode(ctx context.Context, node *server) error {
-	err := cluster.runCommand(ctx, "restore", "apply", "--config", cluster.getPath(node.name+".toml"))
-	if err == nil {
-		return cluster.startServer(node)
+// restoreFromArchive applies the restore on every node before it starts any, because "restore apply" refuses once the
+// restored ledger serves. A standby of the configuration or a replaced node may be refused as no member. The restored ledger
+// does not serve if it lacks a member.
+func (cluster *cluster) restoreFromArchive(ctx context.Context) error {
+	if err := cluster.runCommand(ctx, "restore", "prepare", "--config", cluster.getPath("ledger-1.toml")); err != nil {
+		return err
 	}
-	isStandby, message := node.nodeID > initialNodeCount, err.Error()
-	if isStandby && strings.Contains(message, "is a standby") ||
-		(isStandby || node.isReplaced) && strings.Contains(message, "was not a member of the lost cluster") {
-		log.Printf("  %s is no member of the restored ledger", node.name)
-		return nil
+	var members []*server
+	for _, node := range cluster.servers[roleLedger] {
+		err := cluster.runCommand(ctx, "restore", "apply", "--config", cluster.getPath(node.name+".toml"))
+		isStandby, message := node.nodeID > initialNodeCount, fmt.Sprint(err)
+		switch {
+		case err == nil:
+			members = append(members, node)
+		case isStandby && strings.Contains(message, "is a standby"),
+			(isStandby || node.isReplaced) && strings.Contains(message, "was not a member of the lost cluster"):
+			log.Printf("  %s is no member of the restored ledger", node.name)
+		default:
+			return err
+		}
 	}
-	return err
+	for _, node := range members {
+		if err := cluster.startServer(node); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // reserveAfterRestore names every tracked patient by token.

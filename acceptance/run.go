@@ -37,13 +37,18 @@ type run struct {
 	operator      *client.Ledger
 	hospitals     []*client.Ledger
 	auditor       *client.Ledger
+	researcher    *client.Ledger
+	agents        []*client.Agent
 	auditorNodes  []pomonav1connect.LedgerServiceClient
 	hospitalNodes [][]pomonav1connect.LedgerServiceClient
 	// closers end the clients, which would otherwise restore manifest.json while its directory is deleted.
 	closers    []func()
 	population population
-	largeModel largeModel
-	approvals  map[string]client.Approval
+	// These are the tokens and the indexes of Record.Statistics.Patients.
+	tableTokens   []client.Token
+	tablePatients map[uint32]bool
+	largeModel    largeModel
+	approvals     map[string]client.Approval
 
 	// admissions and uploads receive a study's name at that stage, if a fault is waiting for one.
 	admissions, uploads chan string
@@ -73,6 +78,7 @@ func newRun(options options, directory string) *run {
 			Patients:        map[uint32]Patient{},
 			UsedRoundCounts: map[string]int{},
 		},
+		tablePatients: map[uint32]bool{},
 		nextVersions:  map[string]uint64{},
 		errorMessages: map[string]bool{},
 		weightHashes:  map[string]string{},
@@ -150,7 +156,7 @@ func waitUntil(ctx context.Context, condition func(context.Context) error) error
 	}
 }
 
-func (run *run) executePhases(ctx context.Context, selected []scenario) error {
+func (run *run) executePhases(ctx context.Context, selected []scenario, lossCount int) error {
 	defer func() { stopServers(syscall.SIGKILL, run.cluster.listServers()...) }()
 	defer func() {
 		for _, closeClient := range run.closers {
@@ -174,7 +180,7 @@ func (run *run) executePhases(ctx context.Context, selected []scenario) error {
 	if err := errors.Join(run.importPriorSpend(ctx), run.sendIdleSequences(ctx, injector)); err != nil {
 		return err
 	}
-	if err := run.createStudies(ctx); err != nil {
+	if err := errors.Join(run.createStudies(ctx), run.createProject(ctx), run.startStatistics(ctx)); err != nil {
 		return err
 	}
 	if err := run.applyLoad(ctx, injector, selected); err != nil {
@@ -187,12 +193,17 @@ func (run *run) executePhases(ctx context.Context, selected []scenario) error {
 	run.recordMetadataReads()
 	if err := run.restoreLedger(ctx); err != nil {
 		run.reportIncident("restoring the ledger: %v", err)
+	} else if err := run.loseLedgerUnderLoad(ctx, injector, lossCount); err != nil {
+		run.reportIncident("losing the ledger under load: %v", err)
+		run.record.Losses = Losses{} // without the final budgets, every patient would count as lost
+	} else if err := errors.Join(run.readSettledProject(ctx), run.readSealedHistory(ctx)); err != nil {
+		run.reportIncident("reading the restored ledger: %v", err)
 	}
 	return run.findTokenLeaks()
 }
 
 func (run *run) connectClients() error {
-	names := []string{"admin", "auditor"}
+	names := []string{"admin", "auditor", "researcher"}
 	for index := range hospitalCount {
 		names = append(names, formatHospitalName(index))
 	}
@@ -210,6 +221,8 @@ func (run *run) connectClients() error {
 		switch name {
 		case "admin":
 			run.operator = ledger
+		case "researcher":
+			run.researcher = ledger
 		case "auditor":
 			run.auditor, run.auditorNodes = ledger, nodes
 		default:
@@ -233,6 +246,9 @@ func (run *run) applyLoad(ctx context.Context, injector *injector, selected []sc
 	}
 	for index := range run.auditorNodes {
 		workers.Go(func() { run.readFromNode(loadCtx, index) })
+	}
+	for index := range applicantCount {
+		workers.Go(func() { run.applyForGrants(ctx, loadCtx, index) })
 	}
 	for name := range run.approvals {
 		workers.Go(func() { run.followStudy(loadCtx, name) })

@@ -44,6 +44,15 @@ var scenarios = []scenario{
 	{"add-node", false, (*injector).addNode},
 	{"drain-node", false, (*injector).drainNode},
 	{"replace-node", true, (*injector).replaceNode},
+	{"add-groups", false, (*injector).addDecisionGroups},
+	{"site-outage", false, (*injector).injectSiteOutage},
+	{"site-outage-and-crash", true, (*injector).injectSiteOutageAndCrash},
+	{"site-link", false, (*injector).cutSiteLink},
+	{"site-slow", false, (*injector).slowSite},
+	{"site-flapping", true, (*injector).flapSites},
+	{"archive-location", false, (*injector).injectLocationFault},
+	{"archive-outage", false, (*injector).injectArchiveOutage},
+	{"archive-replacement", false, (*injector).replaceLocation},
 }
 
 func selectScenarios(pattern string) ([]scenario, error) {
@@ -196,12 +205,16 @@ func (injector *injector) moveNode(source, destination *[]*server) *server {
 	return node
 }
 
-// activateNode prefers a drained node, and returns its ID=HOST:PORT, or "" if no node is left.
+func (node *server) formatMember() string {
+	return fmt.Sprintf("%d=%s@%s", node.nodeID, node.address, node.site)
+}
+
+// activateNode prefers a drained node, and returns its ID=HOST:PORT@ZONE, or "" if no node is left.
 func (injector *injector) activateNode() string {
 	for _, source := range []*[]*server{&injector.drainedNodes, &injector.standbyNodes} {
 		if len(*source) > 0 {
 			node := injector.moveNode(source, &injector.activeNodes)
-			return fmt.Sprintf("%d=%s", node.nodeID, node.address)
+			return node.formatMember()
 		}
 	}
 	return ""
@@ -215,6 +228,11 @@ func (injector *injector) changeNodes(ctx context.Context, arguments ...string) 
 	}
 	sleepFor(ctx, drawDuration(injector.random, 0, time.Second))
 	return newLedgerScenario(1, []string{actionPause, actionPartition})(injector, ctx)
+}
+
+// addDecisionGroups doubles the decision groups the first time, and later repeats that command.
+func (injector *injector) addDecisionGroups(ctx context.Context) error {
+	return injector.changeNodes(ctx, "add-groups", "--total", strconv.Itoa(2*decisionGroupCount))
 }
 
 func (injector *injector) addNode(ctx context.Context) error {
@@ -245,7 +263,7 @@ func (injector *injector) replaceNode(ctx context.Context) error {
 			return err
 		}
 	}
-	err := injector.changeNodes(ctx, "replace", strconv.FormatUint(removed.nodeID, 10), fmt.Sprintf("%d=%s", added.nodeID, added.address))
+	err := injector.changeNodes(ctx, "replace", strconv.FormatUint(removed.nodeID, 10), added.formatMember())
 	if err == nil {
 		err = injector.restoreCluster(ctx)
 	}

@@ -44,6 +44,26 @@ var studies = map[string]Study{
 	noisyStudy: {NoiseMultiplier: 12, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01},
 }
 
+func newStudySpec(name string, study Study) *pomonav1.StudySpec {
+	return &pomonav1.StudySpec{
+		Name:              name,
+		RoundCount:        100_000,
+		ClipNorm:          1,
+		NoiseMultiplier:   study.NoiseMultiplier,
+		SamplingRate:      study.SamplingRate,
+		MaxCohortSize:     1000,
+		MaxAllowanceShare: study.MaxAllowanceShare,
+		ClientCount:       clientCount,
+		Period:            durationpb.New(study.Period),
+		JoinTimeout:       durationpb.New(time.Second),
+		UploadTimeout:     durationpb.New(2500 * time.Millisecond),
+		Optimizer: &pomonav1.OptimizerSpec{
+			LearningRate: study.LearningRate, Divisor: 1, Algorithm: &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}},
+		},
+		RetainedVersionCount: 1000,
+	}
+}
+
 func (run *run) createStudies(ctx context.Context) error {
 	// Each study may reach every ceiling, so their project needs more than its default share.
 	if _, err := run.operator.UpdateProject(ctx, &pomonav1.UpdateProjectRequest{Name: "operator/admin", Share: 1000}); err != nil {
@@ -54,25 +74,7 @@ func (run *run) createStudies(ctx context.Context) error {
 		run.record.Studies[pythonStudy] = Study{NoiseMultiplier: 1.5, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01}
 	}
 	for name, study := range run.record.Studies {
-		spec := &pomonav1.StudySpec{
-			Name:              name,
-			RoundCount:        100_000,
-			ClipNorm:          1,
-			NoiseMultiplier:   study.NoiseMultiplier,
-			SamplingRate:      study.SamplingRate,
-			MaxCohortSize:     1000,
-			MaxAllowanceShare: study.MaxAllowanceShare,
-			ClientCount:       clientCount,
-			Period: durationpb.New(
-				study.Period,
-			),
-			JoinTimeout:   durationpb.New(time.Second),
-			UploadTimeout: durationpb.New(2500 * time.Millisecond),
-			Optimizer: &pomonav1.OptimizerSpec{
-				LearningRate: study.LearningRate, Divisor: 1, Algorithm: &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}},
-			},
-			RetainedVersionCount: 1000,
-		}
+		spec := newStudySpec(name, study)
 		options := []client.StudyOption{client.AllowNoisyRounds()}
 		switch name {
 		case pythonStudy:
@@ -143,7 +145,7 @@ func (run *run) startAgents(ctx, loadCtx context.Context, workers *sync.WaitGrou
 		if trainer.agent, err = client.NewAgent(config); err != nil {
 			return err
 		}
-		run.closers = append(run.closers, trainer.agent.Close)
+		run.agents, run.closers = append(run.agents, trainer.agent), append(run.closers, trainer.agent.Close)
 		for study := range studies {
 			if study != largeModelStudy || index < hospitalCount {
 				workers.Go(func() { trainer.joinAttempts(loadCtx, run.approvals[study]) })
@@ -271,11 +273,13 @@ func (recorder uploadRecorder) RoundTrip(request *http.Request) (*http.Response,
 	}
 	var vector []uint32
 	// The body has the high bytes of each coordinate. The four check coordinates that end it are not recorded.
-	byteWidth := int(cmp.Or(header.BitWidth, 32) / 8)
+	// Below 16 bits, that holds for the recorded coordinates, whose low bits belong to later ones.
+	bitWidth := int(cmp.Or(header.BitWidth, 32))
+	byteWidth := (bitWidth + 7) / 8
 	for high := range slices.Chunk(body[headerEnd:len(body)-4*4], byteWidth) {
 		var word [4]byte
 		copy(word[4-byteWidth:], high)
-		vector = append(vector, binary.LittleEndian.Uint32(word[:]))
+		vector = append(vector, binary.LittleEndian.Uint32(word[:])>>(32-bitWidth)<<(32-bitWidth))
 	}
 	if contribution, found := recorder.trainer.contributions.Load(convertAttemptID(header.Attempt)); found {
 		appendLocked(recorder.trainer.run, &contribution.(*Contribution).Uploads, truncateVector(vector))

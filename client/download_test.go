@@ -14,7 +14,7 @@ import (
 )
 
 func (cluster testCluster) testModelRanges(t *testing.T) {
-	for name, weightCount := range map[string]int{"one-chunk": 1000, "three-chunks": 600_000} {
+	for name, weightCount := range map[string]int{"one-chunk": 1000, "three-chunks": 600_000, "staged": 2_400_000} {
 		values := make([]float32, weightCount)
 		for index := range values {
 			values[index] = float32(index)

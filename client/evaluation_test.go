@@ -42,7 +42,7 @@ func (cluster testCluster) testEvaluationSum(t *testing.T) {
 	})
 	study.runParticipants(func(ctx context.Context, participant participant) error {
 		return participant.agent.Run(ctx, study.approval, participant.patients, addUnitGradients,
-			client.WithEvaluator(participant.patients, evaluateByPosition), client.WithTiming(client.Timing{TrainingTime: time.Second}))
+			client.WithEvaluator(participant.patients, evaluateByPosition), client.WithTiming(client.Timing{TrainingTime: 5 * time.Second}))
 	})
 
 	// With 5 of the 3 required clients outside one hospital, the noise's variance is 5/3 of the minimum.

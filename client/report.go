@@ -22,6 +22,8 @@ type StudyReport struct {
 	Assumptions    []string
 	// Receipt is that of the latest model. It is nil until a round has released one.
 	Receipt *pomonav1.Receipt
+	// IsStatistics is true for a study without a model. Its Receipt shows that a round was charged, and does not cover the figures.
+	IsStatistics bool
 }
 
 // FetchStudyReport returns the guarantee, at delta, of the rounds that a study has run.
@@ -35,7 +37,7 @@ func (ledger *Ledger) FetchStudyReport(ctx context.Context, name string, delta f
 	if err != nil {
 		return nil, err
 	}
-	report, charged := &StudyReport{Study: study, Delta: delta}, studyplan.ListChargedRounds(spec, study)
+	report, charged := &StudyReport{Study: study, Delta: delta, IsStatistics: spec.IsStatistics()}, studyplan.ListChargedRounds(spec, study)
 	if report.Epsilon, report.Order, err = charged.ComputeEpsilon(delta); err != nil {
 		return nil, err
 	}
@@ -55,7 +57,8 @@ func (ledger *Ledger) FetchStudyReport(ctx context.Context, name string, delta f
 }
 
 func (report *StudyReport) listAssumptions(charged studyplan.Rounds) []string {
-	assumptions := []string{"Two data sets are neighbors if one has all of one patient's records and the other has none of them. " +
+	assumptions := []string{"Two runs are neighbors if one patient contributes all of their records to one, and zero to the other. " +
+		"Both have the same cohort: the operator sees who is in it, under pseudonyms. " +
 		"A person with two tokens that the operator has not merged counts as two patients."}
 	for _, rounds := range charged {
 		assumptions = append(assumptions, fmt.Sprintf(
@@ -67,6 +70,9 @@ func (report *StudyReport) listAssumptions(charged studyplan.Rounds) []string {
 			"Each is counted at the cost that it reserved, which covers the most dropouts that the study allows.", report.Order),
 		"The hospitals' programs computed each patient's vector from that patient's records alone, and the parties behaved as the threat model requires.",
 		"The guarantee covers this study alone. Other studies on the same patients, such as earlier choices of its settings, add to it.")
+	if report.IsStatistics && report.Study.GetLatestVersion() > 0 {
+		assumptions = append(assumptions, "The receipt shows that the latest round was charged before its release. It does not cover the figures.")
+	}
 	if report.Study.GetState() != pomonav1.StudyState_STUDY_STATE_COMPLETE {
 		assumptions = append(assumptions, fmt.Sprintf(
 			"The study is not complete. If its results decided when it ended, cite the epsilon of all planned rounds instead, which is %.6g.",

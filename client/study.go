@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -46,7 +45,7 @@ func ParseSpec(study *pomonav1.Study) (*pomonav1.StudySpec, error) {
 	return spec.StudySpec, nil
 }
 
-// StudyOption is a setting of [Ledger.SubmitStudy] that is outside the specification and its hash.
+// StudyOption is a setting of [Ledger.SubmitStudy]. All but [WithBundle] are outside the specification and its hash.
 type StudyOption func(*pomonav1.CreateStudyRequest)
 
 // AllowNoisyRounds applies every training round. By default a round whose sum is nearly pure noise
@@ -66,11 +65,19 @@ func MaxDeniedFraction(fraction float64) StudyOption {
 	return func(request *pomonav1.CreateStudyRequest) { request.MaxDeniedFraction = fraction }
 }
 
+// WithTuning sets the learning rate's schedule, the weight decay and the averaging of the last versions. UpdateStudy changes them.
+func WithTuning(tuning *pomonav1.Tuning) StudyOption {
+	return func(request *pomonav1.CreateStudyRequest) { request.Tuning = tuning }
+}
+
 // SubmitStudy creates a study, and returns what its hospitals must approve. It takes the tensors and
-// the initial weights' hash from initialModel, and does not modify spec.
+// the initial weights' hash from initialModel, which is nil for a study with statistics. It does not modify spec.
 func (ledger *Ledger) SubmitStudy(
 	ctx context.Context, spec *pomonav1.StudySpec, initialModel *Model, options ...StudyOption,
 ) (Approval, error) {
+	if initialModel == nil && len(spec.GetStatistics()) > 0 {
+		initialModel = studyspec.GetPlaceholderModel()
+	}
 	file := initialModel.EncodeSafetensors()
 	hash := sha256.Sum256(file)
 	completed := &pomonav1.StudySpec{}
@@ -94,7 +101,7 @@ func (ledger *Ledger) FetchModel(ctx context.Context, study string, version uint
 	if err != nil {
 		return nil, err
 	}
-	return DecodeModel(response.GetWeights())
+	return model.ViewSafetensors(response.GetWeights())
 }
 
 // FetchEvaluationReport returns the figures and score histograms, for all patients and for each group, of a retained version
@@ -106,37 +113,4 @@ func (ledger *Ledger) FetchEvaluationReport(ctx context.Context, study string, v
 		err = fmt.Errorf("version %d of study %q has no evaluation report", version, study)
 	}
 	return response.GetEvaluationReport(), err
-}
-
-// modelRangeBytes is the size of the chunks in which the ledger stores a model.
-const modelRangeBytes = 1 << 20
-
-// DownloadModel returns a retained version, or the latest if version is nil, with its safetensors file verified
-// against its hash. It reads the file in ranges, so a failed call repeats only one range.
-func (ledger *Ledger) DownloadModel(
-	ctx context.Context, study string, version *uint64,
-) (*pomonav1.GetModelResponse, error) {
-	whole, err := ledger.GetModel(ctx, &pomonav1.GetModelRequest{Study: study, Version: version, MaxBytes: modelRangeBytes})
-	for err == nil && uint64(len(whole.Weights)) < whole.Model.GetSizeBytes() {
-		var part *pomonav1.GetModelResponse
-		part, err = ledger.GetModel(ctx, &pomonav1.GetModelRequest{
-			Study: study, Version: &whole.Model.Version, OffsetBytes: uint64(len(whole.Weights)), MaxBytes: modelRangeBytes,
-		})
-		if version == nil && GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_NOT_FOUND {
-			// The study deletes versions faster than their ranges arrive.
-			whole, err = ledger.GetModel(ctx, &pomonav1.GetModelRequest{Study: study})
-		}
-		if len(part.GetWeights()) == 0 {
-			break
-		}
-		whole.Weights = append(whole.Weights, part.Weights...)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if hash, expected := sha256.Sum256(whole.Weights), whole.Model.GetSha256(); !bytes.Equal(hash[:], expected) {
-		return nil, fmt.Errorf("version %d of study %q has SHA-256 %x, expected %x",
-			whole.Model.GetVersion(), study, hash, expected)
-	}
-	return whole, nil
 }

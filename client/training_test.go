@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -19,6 +20,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
+var shortJoinTimeout = durationpb.New(3 * time.Second)
+
 // researcherStudy is a study whose noised count has a standard deviation of 2.3 patients.
 type researcherStudy struct {
 	t            *testing.T
@@ -30,7 +33,8 @@ type researcherStudy struct {
 func (cluster testCluster) submitAsResearcher(t *testing.T, spec *pomonav1.StudySpec) researcherStudy {
 	spec.ClipNorm, spec.NoiseMultiplier, spec.MaxAllowanceShare = 1, 0.2, 0.25
 	spec.MaxCohortSize, spec.ClientCount = hospitalCount*patientsPerHospital, hospitalCount
-	spec.JoinTimeout, spec.UploadTimeout = durationpb.New(3*time.Second), durationpb.New(time.Minute)
+	// A join ends once every client has joined, so only a test that omits one needs a short timeout.
+	spec.JoinTimeout, spec.UploadTimeout = cmp.Or(spec.JoinTimeout, durationpb.New(30*time.Second)), durationpb.New(90*time.Second)
 	spec.RetainedVersionCount, spec.Optimizer = 1, &pomonav1.OptimizerSpec{LearningRate: 1}
 	model := testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{parameterCount}}}))
 	researcher := cluster.openLedger(t, "researcher")
@@ -75,7 +79,7 @@ func TestTrainingResults(t *testing.T) {
 
 // testNoisyRound gives round 2 of 3 either no gradient, or one patient at each of three hospitals.
 func (cluster testCluster) testNoisyRound(t *testing.T, name, expectedReason string) {
-	study := cluster.submitAsResearcher(t, &pomonav1.StudySpec{Name: name, RoundCount: 3})
+	study := cluster.submitAsResearcher(t, &pomonav1.StudySpec{Name: name, RoundCount: 3, JoinTimeout: shortJoinTimeout})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	goodWeights := make(chan []float32, 100)
@@ -143,6 +147,9 @@ func (cluster testCluster) testEvaluator(t *testing.T) {
 	var deviations []float64
 	for name, clientCount := range map[string]int{"full": hospitalCount, "partial": hospitalCount - 1} {
 		spec := &pomonav1.StudySpec{Name: name, RoundCount: 1, FormatVersion: 1, Evaluation: &pomonav1.EvaluationSpec{}}
+		if clientCount < hospitalCount {
+			spec.JoinTimeout = shortJoinTimeout
+		}
 		study := cluster.submitAsResearcher(t, spec)
 		study.participants = study.participants[:clientCount]
 		study.runParticipants(func(ctx context.Context, participant participant) error {

@@ -45,11 +45,22 @@ func (update *Update) GetDeadlines() (marginTime, deadline time.Time) {
 // CountUnfinishedPatients returns the number of GetPatients that have neither a result nor a failure.
 func (update *Update) CountUnfinishedPatients() int { return update.update.CountUnfinishedPatients() }
 
+// CountZeroedPatients returns the number of GetPatients that have failed or have no finite result. It is valid until Seal, and must not
+// leave the hospital.
+func (update *Update) CountZeroedPatients() int { return update.update.CountZeroedPatients() }
+
 // AddGradient clips the gradient over all of one patient's records, and adds it if the patient is sampled. gradient has
 // the layout of the model's GetWeights, and is not retained. One that is not finite counts as zero.
 // A patient who is not in GetPatients, or was already added, is an error, as is a call after the deadline.
 func (update *Update) AddGradient(patient PatientIndex, gradient []float32) error {
 	return update.update.AddGradient(patient, gradient)
+}
+
+// OmitPatients takes patients out of the trainer's work. They stay admitted and charged, and add nothing to the sum. Use it to
+// train on patients whom a record selects: the operator sees which patients a client names, but not which it omits. They do not
+// count toward [ErrTrainerFailing], so check CountZeroedPatients if you omit most patients.
+func (update *Update) OmitPatients(patients []PatientIndex) error {
+	return update.update.OmitPatients(patients)
 }
 
 // AddFailures reports patients who have no result. They are finished, and count as zero. Never report a patient for being late,
@@ -193,7 +204,7 @@ type Trace struct {
 	Noised []uint32
 	// Masked is the vector as uploaded: Noised, then the check coordinates, plus the masks.
 	Masked []uint32
-	// RoundingError is what rounding the masked coordinates to the upload's 16 or 24 bits added to them. It is zero for 32 bits.
+	// RoundingError is what rounding the masked coordinates to the upload's width added to them. It is zero for 32 bits.
 	RoundingError []uint32
 }
 

@@ -98,6 +98,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A restore could not recover some groups of {{ $labels.instance }}, which await a snapshot"}
 
+      - alert: PomonaHistoryLost
+        expr: pomona_history_lost_groups > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No archive location has an intact copy of some history that {{ $labels.instance }} has read"}
+
+      - alert: PomonaHistoryStalled
+        expr: pomona_history_failed_groups > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot seal, drop or copy history, so the nodes' disks may grow"}
+
       - alert: PomonaDiskFilling
         expr: >
           pomona_disk_available_bytes / pomona_disk_size_bytes < 0.1

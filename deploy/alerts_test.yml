@@ -183,6 +183,10 @@ tests:
       - {series: 'pomona_archive_lag_seconds{instance="sound",archive_location="/a"}', values: 0.2x90}
       - {series: 'pomona_archive_incomplete_groups{instance="upgraded"}', values: 2x90}
       - {series: 'pomona_archive_incomplete_groups{instance="sound"}', values: 2 0x90}
+      - {series: 'pomona_history_lost_groups{instance="damaged"}', values: 1x90}
+      - {series: 'pomona_history_lost_groups{instance="sound"}', values: 0x90}
+      - {series: 'pomona_history_failed_groups{instance="unmounted"}', values: 1x90}
+      - {series: 'pomona_history_failed_groups{instance="sound"}', values: 1 0x90}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -191,3 +195,5 @@ tests:
           - {labels: '{alertname="PomonaArchiveLocationBehind",instance="unmounted"}', value: 1}
           - {labels: '{alertname="PomonaArchiveLocationBehind",instance="slow"}', value: 1}
           - {labels: '{alertname="PomonaArchiveIncomplete",instance="upgraded"}', value: 1}
+          - {labels: '{alertname="PomonaHistoryLost",instance="damaged"}', value: 1}
+          - {labels: '{alertname="PomonaHistoryStalled",instance="unmounted"}', value: 1}

@@ -8,7 +8,9 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The figures of the first release](first-release-figures.md)
 - [The runs behind the second release's figures](second-release-runs.md)
 - [Runs of version 3](third-release-runs.md)
+- [The figures of the third release](third-release-figures.md)
 - [Runs of version 4](fourth-release-runs.md)
+- [Where the time goes, at full size](where-the-time-goes.md)
 - [Leads that version 3 left open](leads-of-version-3.md)
 - [The initial design](initial-design.md)
 - [The baseline](baseline.md)
@@ -53,7 +55,10 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [What a round costs the ledger](ledger-round-cost.md)
 - [Large rounds on the ledger: passes, pauses and memory](large-rounds.md)
 - [The ledger's small calls](small-calls.md)
+- [The ledger's profile under the consortium's load](ledger-profile.md)
+- [Adding decision groups to a running ledger](added-decision-groups.md)
 - [The tail latency of direct transactions](tail-latency.md)
+- [Where slow transactions wait](transaction-tails.md)
 - [Small transactions in batches, and in three commits](transaction-batches.md)
 
 ## Replication and storage
@@ -63,6 +68,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Absent voters, and what no rule can recover](absent-voters.md)
 - [Replacing a dead node, and storing excuses](dead-node-replacement.md)
 - [Moving replicas between nodes](replica-placement.md)
+- [Replica sets, and 5, 10 and 20 machines](replica-sets.md)
 - [Writing each byte once](storage-engine.md)
 - [What grew during the soak](soak-growth.md)
 - [What grows in memory under the consortium's load](memory-growth.md)
@@ -107,6 +113,8 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [What a 4 MB transfer costs](vector-transfers.md)
 - [Uploads in 16 bits](rounded-uploads.md)
 - [Models as quantized steps](model-steps.md)
+- [Models of 33 million parameters](large-models.md)
+- [Costs that grew with the hospitals and the population](many-hospitals.md)
 - [A round's CPU time outside the ledger](round-cpu.md)
 - [Receiving uploads](upload-buffers.md)
 - [The cost of a client's two requests](request-cost.md)
@@ -118,11 +126,21 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The agent and its library](agent-library.md)
 - [The daemon's socket and approvals](agent-daemon.md)
 - [One deadline, and a send time that is fixed before training](fixed-send-time.md)
+- [A load time that is fixed before the table is read](fixed-load-time.md)
 - [What a separate agent costs the service](separate-agents.md)
 - [A client's CPU time in one round](client-cpu.md)
 - [Vector kernels](vector-kernels.md)
+- [Bundles, and approvals in advance](bundles-and-standing-approvals.md)
+- [A hospital's runner: one fork server, and a sandbox for each study](hospital-runner.md)
 - [Importing token files](token-file-import.md)
 - [An import declares its columns](declared-columns.md)
+
+## A researcher's project
+
+- [Statistics rounds](statistics-rounds.md)
+- [Settings that change without a new approval](study-tuning.md)
+- [A Python client and a simulation, without a second implementation](notebook-client.md)
+- [A calibrated regression for 1/150 of an allowance](whitened-regression.md)
 
 ## Python
 
@@ -161,6 +179,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The checker's speed](checker-speed.md)
 - [Why the generator collapsed at the ceiling](generator-overload.md)
 - [Measuring overload](overload-benchmark.md)
+- [Why the replication tests stall on a busy host](race-detector-stalls.md)
 
 ## Bugs
 

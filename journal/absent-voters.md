@@ -82,18 +82,36 @@ one or two of the restarted nodes have old states. No rule can shorten that time
 Then let C restart from a copy that predates x, and the partition move back. A, B and C see exactly stall 1, resume, and lose x. So a rule that ends stall 1 must make D and E wait for a readmission that A or B knows.
 With two old disks allowed in stalls 2 and 3, it must be known to three. Version 3 made the other choice. A restart during an outage is routine, whereas a partition that lasts 30 s and then moves with no second of overlap is not.
 
-The proof covers three voters, and five of which two fail. It does not by itself cover five voters of which D and E are absent and only A fails, so that four run. A commit on B, C, D and E is
-hidden only if B and C both return with old disks while D and E are unreachable again. So that wait is the price of resuming when two or three nodes restart while two are down, as when a
-second site reboots. That is more than the four stalls ask for. A rule that gave it up and let four of five readmit themselves was not designed.
+**Proof 3: four running nodes of five.** Proof 2 does not cover the case in which only A fails just before D and E return, so that four run. Let D and E have been unreachable for long, and compare:
 
-In both cases `status`, the alert and the log name `pomona node excuse`.
+- H1: B and C restart together, as when a second site reboots. They have their disks, and D and E stay unreachable.
+- H2: A is cut off, and the states of B and C are copied. D and E return, and the four commit x. Then D and E are cut off again, A returns, and B and C restart from their copies.
+
+A, B and C have the same states and exchange the same messages in both. So a rule that lets the four commit in H2 must wait in H1, or else it loses x with two old disks, which version 3 survives.
+Spin finds H2 with `DEFECT_FOUR_OF_FIVE_COMMIT`, and no violation of that rule with one lost disk. Every safe rule therefore waits in one of two histories:
+
+| While two nodes are unreachable | Version 3 | Three present voters commit (chosen) | Any four commit too |
+| --- | --- | --- | --- |
+| A third restarts (stall 1) | Waits | Resumes | Resumes |
+| Two or three others restart together | Waits | Resumes | Waits, until both missing nodes are excused |
+| A third fails for good, and the two return without a restart | Resumes | Waits, until the failed node is excused | Resumes |
+| The same, but the two have restarted | Waits | The same | Needs a further rule for their recovery |
+
+The second row is not one of the four stalls, so the last column does not contradict them. It was not built, for three reasons. A site of two nodes restarts as one, so on three sites the second row needs two
+events, of which one is routine, whereas the third needs a partition and a permanent failure. The chosen rule's wait ends with the excuse of a node that must be replaced anyway, and the other's would
+fence a whole site that may return. And the commit by four would be a second kind of quorum beside Raft's, in elections, reads and recoveries.
+
+Recording at most one absent voter is the last column by other means: D stays present, so a recovery of B and C must hear it, and stall 1 then needs a new recovery rule too.
+`TestTwoAbsentNodesAllowRestartsAndReplaceALostNodeAfterItsExcuse` runs the second and the last row on real processes.
+
+In every wait, `status`, the alert and the log name `pomona node excuse`.
 
 ## Evidence
 
 **Spin** (`spec/recovery.pml`) finds no violation with three voters, three entries after the first, two terms and two lost disks, or with five voters, two entries, two terms and two lost disks, in
-each scenario. The largest search has 3.0 million states. Each of its 11 defects fails. With five voters only the last two can be absent: the first model let any be, and did not finish.
+each scenario. The largest search has 3.0 million states. Each of its 12 defects fails. With five voters only the last two can be absent: the first model let any be, and did not finish.
 
-**The simulation** passed 3,000 seeds each of random outages and of the stalls, at 80 ms of CPU a seed. The second checks that a group commits within 10 s, also with lost disks.
+**The simulation** passed seeds 1 to 100,000 of both random outages and the stalls, at 0ac51ec9. They missed [one stall](bugs/absence-voids-a-stop-notice.md), for which no workload required a resumption. After its fix, these two and the two workloads of clean stops passed seeds 100,001 to 125,000. The stalls check that a group commits within 10 s, also with lost disks.
 Of 18 seeded defects, 13 fail in it, by seed 563 at the latest. The other five fail only a scripted test, so they rest on that and on the argument: an absent voter that confirms a read, accepts a
 handover or is a witness, one that is omitted despite an excuse, and a stop notice beside a boot record. An absent voter's vote was found only after the simulation began to check each election.
 

@@ -68,3 +68,5 @@ violation in each run. Its text was not kept; in the earlier run with such a lag
 
 Memory is now 3% to 7% above version 3's, and was 37% to 40% above it. The CPU's difference is lost in the noise. Only the third pair did equal work, and there it is 2.6%, with
 version 3 on the busier host. So the limit of 5% is likely met, but not shown. The runs must be repeated on a quiet host.
+
+[Later profiles at full size](ledger-profile.md#the-archive-and-the-projects) put the archive at about 2% of the service's CPU time.

@@ -74,6 +74,14 @@ Overload explains late rounds with both locations, but this run does not show th
 
 With one location down, 264 of 264 rounds were on time, with a median of 0.11 s and at most 0.29 s. So the timing holds on a machine with spare CPU time, and failed in all three overloaded runs of this seed.
 
+**After the archived models in parts and online growth, seed 1 passed all five scenarios** with 50 losses each, at 8858fab6, three deployments at a time and a load average of up to 165.
+With one location down, 264 of 264 rounds were on time, in at most 1.86 s. With both down, the last hold ended after 35.7 s. The oldest lost end was 0.075 s.
+
+That run could not see two bugs, because it pinned no version and repeated no key: [a lost pin](bugs/restore-loses-pin-or-shown-result.md) and [a key charged twice](bugs/restore-charges-key-twice.md). The test now does both.
+
+With both fixes, the same run passed again: 1,902 pins were acknowledged and none was lost, and 128 keys that only a shard had archived were refused.
+With one location down, 258 of 258 rounds were on time. With both down, the last hold ended after 31.2 s. The oldest lost end was 0.15 s.
+
 ## Results in the simulation
 
 600 seeds had 1,076 restores. Another 400, with damaged objects and up to 6 s behind the fence, had 508, and 135 refusals of a damaged archive. After the fix below, none broke a guarantee.

@@ -45,6 +45,23 @@ failed the transactions' limit of 100 ms, and those of 2bf0dbb5 both latency lim
 
 These runs measure the changes together. Each change's own entry has what it gained alone, where a small run on a shared machine could show that.
 
+## After the ledger's profile
+
+8fb61a6f has the changes of [the ledger's profile](ledger-profile.md), and an opening that does not wait for the archive, which was [reverted](three-sites.md#removing-round-trips) later.
+The host was busy, and its processors lack AVX-512. **Every run failed** the transactions' limit, and those of 54517a6 are also **invalid** for lag.
+
+| Commit, seed | CPU s a round | Ledger | Aggregators | Overhead p99, s | Transactions p99, ms | On time | Generator, s | Steal, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 54517a6, 9411 | 3.97 | 2.44 | 1.48 | 10.18 | 3,367 | 75% | 1,575 | 657 |
+| 8fb61a6f, 9411 | 1.86 | 1.18 | 0.65 | 0.92 | 140 | 100% | 1,287 | 107 |
+| 54517a6, 9412 | 3.01 | 1.84 | 1.14 | 3.08 | 586 | 100% | 1,655 | 105 |
+| 8fb61a6f, 9412 | 2.54 | 1.87 | 0.64 | 2.92 | 1,913 | 100% | 1,313 | 261 |
+| 54517a6, 9413 | 3.03 | 1.84 | 1.16 | 3.39 | 1,087 | 100% | 1,677 | 109 |
+| 8fb61a6f, 9413 | 1.71 | 1.08 | 0.60 | 0.62 | 118 | 100% | 1,190 | 69 |
+
+The medians differ by 1.63 times, against 1.5 for c6f704c0 on a faster host. The spread is larger than that difference, so these runs do not show a gain over c6f704c0.
+We did not measure why the ledger took 1.87 s with seed 9412. In an earlier run with much steal time, the leaders spread and it took 1.53 s.
+
 ## Small transactions
 
 `transactions.json` with seeds 7201 to 7203, 40,000 transactions each. The third pair's host was busy. The verdicts of 9dfda69e's first two runs were not kept.
@@ -64,4 +81,42 @@ These runs measure the changes together. Each change's own entry has what it gai
 | 7201 | 73% | 31 | 230 | 332 | Check 4: transactions ended 225 s after their owner stopped |
 | 7202 | 33% | 34 | 406 | 2,095 | Check 3: a hot patient's read had 24,000,000,003 more units committed than prior spend and all known charges |
 
-Neither violation is diagnosed. The second may be commits whose outcome the overloaded checker never learned, or a real double charge.
+A reproduction traced both kinds of violation to [the checker](bugs/unread-commit-counted-as-uncharged.md). [Later runs](three-sites.md#at-full-size) found the causes of the collapse.
+
+## Failover, many hospitals and growth
+
+Single runs of 5f6cc398 on the production topology, without AVX-512. All were valid, and none had a violation.
+
+| Run, seed | Verdict | CPU s a round | Overhead p99, s | Transactions p99, ms | WAN; disk, MB a round | Steal, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `consortium_failover.json`, 9423 | Passed, with an overhead of 0.94 s in fault windows | 1.55 | 0.52 | 66 | 199; 41 | 9 |
+| `many_hospitals.json`, 9421 | Passed, at 358,600 patients a CPU second | 0.27 | 0.32 | 45 | 6.5; 1.8 | 16 |
+| `consortium.json --add-ledger-nodes 5 --grow-decision-groups 8`, 9422 | **Failed** both latency limits, with 99.8% of the rounds on time | 2.84 | 6.88 | 10,011 | 234; 56 | 149 |
+
+The last run shares 32 cores among ten nodes that copy replicas. One run cannot separate the cost of growth from that of its host.
+
+## The last comparison
+
+ba5544d2 has [uploads below 16 bits](rounded-uploads.md), [faster admission of a burst](transaction-tails.md#the-cause), and passes over patients that use AVX2. The processors lack AVX-512.
+**Every run of 54517a6 failed**, and its first is invalid. **ba5544d2 failed with seed 8802.**
+
+| Seed | CPU s a round: 54517a6, ba5544d2 | Overhead p99, s | Transactions p99, ms | ba5544d2's WAN; disk, MB a round |
+| --- | --- | --- | --- | --- |
+| 8801 | 2.85, 1.51 | 3.5, 0.47 | 503, 79 | 211; 36.1 |
+| 8802 | 2.74, 2.24 | 2.1, 0.70 | 376, 107 | 211; 40.1 |
+| 8803 | 2.64, 2.25 | 1.5, 0.46 | 245, 84 | 211; 39.4 |
+
+In the two expensive runs the leaders stayed spread throughout. A node's load with spread leaders is about 0.25, which was also the threshold for gathering them. 257ca57a raises that to 0.35.
+
+With that change, the same two seeds ran again, without alternation. In both, the leaders spread 2 to 3 s before the load began, at the end of the setup, and gathered 9 to 10 s into it.
+
+| Seed | Verdict | CPU s a round | Overhead p99, s | Transactions p99, ms | WAN; disk, MB a round | Steal, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8802 | **Failed** the transactions' limit | 1.66 | 0.67 | 105 | 211; 36.1 | 33 |
+| 8803 | Passed | 1.54 | 0.42 | 77 | 211; 36.5 | 19 |
+
+**The goals of 1.2 s and 50 ms are missed, and that of 0.6 s with seed 8802.** [The profile](ledger-profile.md#the-whole-service-at-full-size) says what remains.
+`consortium_failover.json`, `transactions.json`, the whole `uneven.json`, the client's and relay's time, and the overload jobs with steps of 60 s were **not measured** on this code.
+
+With steps of 30 s and the faster admission, `overload --job transactions` ran four times side by side. All recovered, in 1 to 3 s. One **failed** with a goodput of 0.845 at five times its capacity, which was
+1,552 a second against 853 to 901 in the others. The ledger's core was 89 to 93% busy at half of capacity, so the earlier failure to recover is neither reproduced nor excluded. `batch-small` passed beside them, with a bystanders' p99 of 174 ms.

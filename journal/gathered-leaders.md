@@ -25,4 +25,4 @@ Load selects one of three rankings. Each node publishes a spread level with its 
 
 ## What is not measured
 
-The thresholds are estimates, and the controller's tests use a model of the load. A larger cluster has not been run with them.
+The thresholds are estimates, and the controller's tests use a model of the load. [Runs on separate machines](where-the-time-goes.md#what-broke-first) led to two more rules, and tried a lower threshold.

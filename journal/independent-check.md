@@ -35,8 +35,16 @@ The check imports no internal package and does not use `pomona-bench`.
 | The access log has every acknowledged enrollment, withdrawal, merge and statement read, and each transaction once with its patients. | Audit | `access-log` |
 | Only auditors get a patient's studies, the access log and the salts. | Audit, API | `auditor-only` |
 | A hospital's accounts bound its uploads' charges from both sides, through crashes, and reconcile with the ledger. | Accounts | `accounts` |
-| A restore understates no spend, undoes no withdrawal or merge, keeps recorded outcomes and continues the audit log. | Backup | `restore`, `progress` |
-| The cluster version is 2, and never falls. | Runbook | `version` |
+| The restore of an idle ledger charges only the unarchived share, undoes no withdrawal or merge, keeps every outcome and continues the audit log. | Restore | `restore`, `progress` |
+| A restore under load loses no acknowledged enrollment, prior spend, withdrawal or stop, understates no spend, and gives no index or version a second meaning. Aggregators, trustees and agents continue by themselves. | Guarantees, restore | `losses`, `progress` |
+| One working archive location suffices. With none, reservations end within 60 s, `status` names the cause, and the ledger catches up by itself. An emptied location can be replaced. | Archive | `archive`, `progress`, and both restores |
+| Sealing, dropping and restores change no audit record, access record or outcome. | History | `history`, `audit` |
+| Rounds continue without one site, with a cut link between two, and after a further crash or lost disk while a site is down. Slow and flapping sites break no promise. | Runbook, cluster | `progress`, and every check |
+| After decision groups are added, each key is still in one group, and the restore has them all. | Cluster | `transactions`, `audit`, `access-log`, `restore` |
+| The running studies' grants fit their project's share. A refused study does not exist, a stopped one's grant returns, and a restore keeps the grants. | Projects | `projects` |
+| Every node serves the bundle that was submitted, with the digest in the study's specification. | Bundles | `bundles` |
+| A statistics round charges every consenting patient of the tables once, also those whom `where` omits. Its figures are noised, and count a patient of two hospitals once. | Statistics, tables | `statistics` |
+| The cluster version is 4, and never falls. | Runbook | `version` |
 | A statement's parts add up exactly. | Audit | `statements` |
 | The audit log has each decision once, in a chain that only grows. | Audit | `audit` |
 | A receipt verifies with its model, and not with another. | Audit | `progress` |
@@ -54,13 +62,16 @@ These promises are **not checked**:
   masked, and not that trustees withhold their shares until the commit.
 - Changes of a ceiling, `strict_account`, prior spend under another policy, merges of more than two tokens, two of the three
   reasons for rejecting a round, backups in S3, and a restore with spend in an unrecorded gap.
-- Most permissions of roles and hospitals, evaluation rounds, `BatchTransactions`, `node excuse` and changes of the manifest.
+- An old majority that runs through a restore, rehearsals, and the exact excess of a restore under load. [The disaster check](disaster-check.md) has those.
+- Pools, floors, what a project pays for a study that has trained, keys that are repeated after the window, and the replacement of a dead node after five minutes.
+- Running a bundle, its sandbox, standing approvals, and statistics other than a count and a mean.
+- Most permissions of roles and hospitals, evaluation rounds, `BatchTransactions`, `node excuse`, and changes of the manifest other than new trustees.
 - The balance of studies over aggregators, skipped slots under overload, and upgrades between releases.
 - Of the daemon and Python: the masks, secret sampling, linear layers, and stopping at `--rounds`.
 - That a round admits every patient who has enough allowance. Only direct transactions are checked for wrong denials.
-- A rehearsal that passes, `AddGradients`, and the checks of `train_model` before it joins.
+- `AddGradients`, and the checks of `train_model` before it joins.
 - The 2 s within which a certificate is reloaded. The check looks after 4 s or more.
-- Clock jumps, slow links and disks, and any figure of speed or scale. It has 281,000 patients and 12 clients.
+- Clock jumps, slow disks, and any figure of speed or scale. It has 281,000 patients and 12 clients.
 
 ## Method
 
@@ -88,15 +99,27 @@ must match every balance to the unit. Three more analysts send transactions of u
 1.7M parameters, so its sums and models exceed one log entry. Its model is also downloaded in random ranges from random nodes.
 Its sums and steps are checked in every coordinate, and its masks and noise in the first 101.
 
-**Restore.** Backups are taken during the first half of the faults. At the end the check exports the logs, kills every server,
-restores the newest backup into empty directories, and compares every balance and transaction. The gap's charge is an upper
-bound: at seed 642001474 it left a margin of at least 8.3 in Rényi value, so the check would miss a smaller omission.
+**Sites and locations.** The ledger nodes, the aggregators and three trustees are spread over three sites. The archive has a directory outside
+them, and an S3 server in memory at one of them. That server identifies a caller by its access key, so a partition of the site also cuts it off.
+It can refuse, fail half of the requests before or after executing them, or hang and execute them late. The directory is renamed, like an absent mount.
+
+**Projects, bundles and statistics.** Five researchers' goroutines create and stop studies with bundles, in a project that has room for three.
+The four daemons also compute a statistics study every 4 s, from tables of 600 patients who are in nothing else.
+
+**Restores.** After the faults, the check kills the idle ledger, restores it from the archive, and compares every balance and transaction exactly.
+A second load then runs on the restored ledger: rounds, transactions on both sides of the unarchived share, enrollments, withdrawals and stops.
+Twice, the check may fail a site and a location, and then takes every disk and restores again while that load continues. Its transactions are never retried, so each
+patient's spend lies between the acknowledged commits and all that was asked for. `-losses` sets the count.
+
+**History.** A window of 4,096 records makes the ledger seal during the faults. The nodes drop nothing until the first loss under load, because the analysts
+repeat keys of any age. At the very end the whole audit and access log is read again, then mostly from the archive. Reading all 57,000 outcomes
+from there took two minutes, so one in 40 is compared.
 
 **Renewal.** Renewing a certificate that has a year left proves little, because open connections keep the old one. So the
 scenario restarts every server and daemon with a certificate of 12 s, runs `certificate issue` after 6 s, and waits past the
 expiry. It then reads each server's certificate in a handshake, and each daemon's from its metric.
 
-**Faults.** Eighteen scenarios run in seeded permutations, with full recovery between two. `scenarios.go` lists them. Two are
+**Faults.** Thirty-one scenarios run in seeded permutations, with full recovery between two. `scenarios.go` lists them. Two are
 aimed. One stops the aggregators when `GetStudy` shows a pending release, and kills every trustee. The other lets a replica
 fall behind, pauses a second and takes the disk of the third, so that the running majority lacks acknowledged entries. A run
 ends by killing both aggregators after an admission, and none restarts until every hold has ended.
@@ -111,7 +134,7 @@ bound every budget read from both sides, and the final balances must match to th
 
 ## Can it fail?
 
-`go test ./acceptance` makes 162 modifications of a valid record, at least one for each message, and requires that message.
+`go test ./acceptance` modifies a valid record, at least once for each message, and requires that message.
 
 A real record with 264 Python rounds was also modified in four ways. One patient fewer in one attempt failed `exactly-once`,
 `committed` and `rounds`. One survivor fewer failed those and `python`. Noise 5% too low failed `python`, and a revocation
@@ -233,6 +256,46 @@ Two runs of 10 s had temporary defects in the clients, and failed as expected. A
 unit too low, an unrecorded withdrawal, and equal prior spends that counted once. `refusals` reported a key without a token, and a join with
 a declared time. Seed 832675878 also set `training_seconds` in Python, and stopped early because the daemon had used a round of the sampled study.
 
+### Version 4
+
+The sites, the archive, the second load and the other additions bring the checks to 42. The machine's load average was 40 to 460.
+
+| Seed | Commit | Replicas | Scenarios | Losses under load | Charged rounds (Python) | Transactions | Budget reads | Holds ended after | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 881822417 | 8858fab6, without the additions | 3 | 22 | 0 | 1,041 (82) | 41,324 | 154,719 | 10.7 s | 0 |
+| 289968197 | 8858fab6 | 5 | 8 | 2 | 546 (46) | 6,323 | 122,293 | 8.5 s | False ones |
+| 871050335 | d2188d45 | 3 | 30 | 2 | 1,591 (138) | 56,817 | 209,394 | 5.7 s | 0 |
+| 56280147 | Between d2188d45 and e8b48dbf | 5 | 30 | 2 | 1,591 (139) | 37,511 | 178,447 | 5.7 s | 0 |
+| 796345089 | The same | 3 | 8 | 1 of 25 | | | | 6.9 s | False ones |
+| 499008576 | e8b48dbf | 5 | 2 | 30 | 115 (9) | 970 | 12,388 | 6.2 s | 0 |
+
+Both failures were errors of the check. The first awaited the wrong words in `status`, and so kept the archive down for two minutes. Callers
+then gave up on calls that took effect, which the record could not explain: each wrongly denied patient that I looked up had such a withdrawal in the access log.
+The second started the restored nodes before it had run `restore apply` on the last standby, which the command then rightly refused with another message.
+
+An aggregator that only its clients cannot reach keeps its studies for 70 s, because waiting clients call only once a minute. That is no promise, and it makes
+one run in three 80 s longer.
+
+### Attempts to break the restore and the sites
+
+Scripts outside the repository drove real processes through the commands and the JSON API, for about 40 minutes on each subject. They found no wrong answer.
+
+| Attempt | Result |
+| --- | --- |
+| 113 losses in a row, up to 4 s into `archive add`, `remove`, `set-share`, `node drain`, `add-groups`, a restart or an unmount. About three in ten had an interrupted `prepare`. | Every acknowledged enrollment, index, withdrawal and commit was restored. |
+| One object or directory of the only location deleted, emptied or altered, 260 times | 230 restores lost nothing, and 30 were refused. `backup verify` had failed before each refusal. |
+| The newest log segment altered, emptied or halved, or the one before it deleted | Refused |
+| A location misses writes, every node restarts, and the other location is then lost | It had every segment 4 s after `status --wait` succeeded. |
+| Nodes apply two different restores; `apply` or `ledger init` is repeated on emptied nodes; the first ledger's disks return | Nothing serves, and the next restore is right. |
+| A location is added again through a symbolic link or a copy, or is named for a rehearsal | Refused |
+| Backups with `--keep 1` into the archive's own location; a backup from before two restores; the loss of every location | Restored as the manual says |
+| Five replicas on three sites. With one site killed, stopped or paused, the other nodes are killed, stopped, emptied or given old disks. Or dead nodes are replaced after 8 s. | In 527 steps, transactions resumed after a median of 0.2 s, and all but one within 7 s. No commit was lost, and no site got three replicas of a group. |
+
+The one step took 20.6 s, after SIGTERM to all three remaining nodes at a load average of 466. Its logs were not kept. Eighteen repetitions, at 85 to 320, took at most 2.3 s.
+Eight further steps are left out: the script had exhausted its patients, whose budgets showed it.
+
+`archive add` accepts a directory inside another location, or inside a node's data directory, and counts it as a second copy. No node can tell in general that two paths share a disk.
+
 ### Review of the implementers' changes to the check
 
 | Change | Verdict |
@@ -269,3 +332,14 @@ A review of the benchmark's generator found two defects.
   was invalid. Without slots for those clients it was 2.8 ms (one run each).
 - Uploads that missed their deadline through the generator's backlog were omitted, even in a run that could still pass.
   They are now omitted only after 1% of the planned actions have lagged, and an omission fails the run.
+
+## On the release's last code
+
+These ran side by side on d4ace053, after the last change to the product's code.
+
+| Check | Result |
+| --- | --- |
+| `make acceptance`, with three and with five replicas | Both passed, in 10 and 10.5 minutes |
+| `make upgrade-test` from 54517a6 | All eight plans passed |
+| The simulation's outages, stalls and clean stops, seeds 200,001 to 225,000 | 100,000 runs passed |
+| Its archive, ledger, merges and added groups, seeds 1 to 500 | 2,000 runs passed |

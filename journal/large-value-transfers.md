@@ -18,7 +18,7 @@ We ran 15 studies of 1M parameters and 6 clients, at 3 rounds and 50 transaction
 release, which includes decoding and the optimizer. Transactions had a p99 of 14 ms in a second such run. That load is far below the consortium's, and we did not time the changes separately.
 
 Staging the *whole* sum was the first design. It adds a commit in sequence whenever the trustees answer faster than the ledger replicates, which on one site they do. With the last chunk in the
-commit's own entry, the number of entries is unchanged. A staged prefix expires after 30 s, so the aggregator sends the whole sum if the commit finds it gone.
+commit's own entry, the number of entries is unchanged. A staged prefix expires after 30 s, so the aggregator stages it again if the commit finds it gone.
 
 ## Not built
 

@@ -46,6 +46,11 @@ Defects are text replacements applied through a build overlay. Patch files break
 the product. One defect once allocated 65 GB in a loop, hence the limits on each run. Reaching a limit counts as a failure of
 the run, because a hang is not a report.
 
+A later full run left four defects unreported: 99 seeds did not expose an early rise of the archive's share, a restore that ignores the
+earlier snapshot or a value freed during a read, and reads had gained a second guard against absent voters, which hid the removal of the first.
+Each is now reported by a deterministic unit test (for the last, that a leader steps down if only an absent voter answers), because a
+change to the product can change which schedules a fixed range of seeds draws.
+
 ## The leader's work and versions
 
 The simulation first had its own copy of a leader's clock and deliveries, which lacked the clock's correction for the log's delay. Both are now

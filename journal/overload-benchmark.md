@@ -35,3 +35,28 @@ free slot. One of them names 3M patients. The earlier load is `large-transaction
 The first two runs also reported violations of check 0, because the tap did not know the job's studies. Until the last row, a new call at the head of the queue hid the
 older ones' wait, so the gate overestimated the capacity. The chosen version was not run with steps of 60 s. A shed slot still costs a read and two log entries.
 A cohort that changed in every round wrote 10 GB in 150 s, so each study keeps its own.
+
+## Version 4
+
+Each column is one run of the five jobs at once, with steps of 60 s, on separate cores of a 32-core machine without other work. No run had a violation, and every bystander's round was on time.
+
+| Job | 75233e30: capacity a second; goodput at 2, 5 and 10 times | f663e669 | Its recovery |
+| --- | --- | --- | --- |
+| `rounds` | 9.0; 0.84, 0.65, 0.71, **failed** | 9.6; 1.14, 0.98, 0.99 | 5 s |
+| `transactions` | 1,303; 1.15, 0.85, 0.90 | 1,151; 1.16, 1.07, 0.90 | None, so it **failed** |
+| `reads` | 1,353; 1.04, 0.85, 0.86 | 1,400; 1.47, 1.47, 1.58 | 3 s |
+| `enrollment` | 674; 0.99, 0.76, 0.85, **failed** | 520; 0.91, 0.94, 0.94 | 4 s |
+| `downloads` | 148; 1.00, 0.81, 0.86, **failed** | 153; 0.88, 0.93, 0.93 | 4 s |
+
+For `rounds`, a shed slot cost about 1.6 ms, and ten times capacity has nine of them for each round. Three changes address that, and were measured only together:
+
+- Only the first of a study's consecutive shed slots leaves an attempt. We had rejected this after one run on a saturated machine. The price is that a round's attempt number no longer counts its lost slots, so a new leader credits fewer of them.
+- An opening did not wait for the archive, so a shed one forced no segment. That change was [reverted](three-sites.md#removing-round-trips) after these runs.
+- The gate read the clock twice for each of 900 studies at each opening, which was most of its 4% of the profile.
+
+Another 6% of that profile was the archiver visiting every decision group that could ever be added. That came after the first column.
+
+**Nothing was changed for `enrollment` or `downloads`.** In the first run all five jobs dipped in the same minute, and recovered somewhat at a higher load, which points to the host. In the second, a fixed loop on an idle core took 333 to 631 ms,
+so a core's speed varies by more than the criterion's 15%. That run also left the core next to each ledger's idle, with `taskset`. One pass of these jobs is therefore weak evidence, and so is one failure.
+
+**The failure of `transactions` is not diagnosed.** At half of capacity its goodput was complete, but the ledger's core was 91% busy (78% in the first run, which recovered in 2 s). Some second in the step's last quarter had over 5% of its operations fail or take over 1.6 s.

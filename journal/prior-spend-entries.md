@@ -31,7 +31,7 @@ and for the same reason counted separate values of 6 and 5 as 6. The import repo
 | A 2-byte column that names a template: the entries without their patient and amount | Chosen. It adds 28 MB to a replica of 14M patients, and nothing for pages without prior spend. |
 
 A first version allowed one entry in a template. A patient whose value two hospitals share then needed a record, where version 3 needed two bits. Templates
-now hold several entries. Combinations of hospitals may take only the first quarter of the numbers, and get records after that.
+now hold several entries. Combinations of hospitals may take only the first quarter of the numbers, and get records after that. (With 600 hospitals that was most of an import, so a patient now has [a number for each entry](many-hospitals.md#imports).)
 
 `BenchmarkImportPriorSpend` imports 3M patients into three processes, a quarter of them at two hospitals. The machine was shared, with a load of 38 on 32 cores.
 

@@ -24,6 +24,32 @@ Only the chosen designs were built, unless a row has numbers.
 | An auditor's longer copy | The marker is the restore's first record, so `--live` can prove that all before it matches. It still fails. | Success with a note. The operator can write a marker at will, so a loss must be noticed once. |
 | Where the replay keeps state | A temporary Pebble store | Reading the snapshot's chunks on demand, as version 3 did. Each new transaction looks up its key, which would decrypt 1 MB once the index outgrows the cache. |
 
+## The bound on a patient's spend
+
+The goal was an excess of at most the holds that are open at the loss, and 0.1% of the allowance. What holds is
+
+    true spend <= restored spend <= true spend + share + sum over H of (reserved cost - charged cost)
+
+where H is the patient's holds whose end the archive lacks. Besides the open holds, H has those that ended after the last counted write. That is about a second, or the
+whole of an outage of every location. The [disaster check](disaster-check.md) tests this bound, and the age of that tail.
+
+The goal's wording cannot hold while a commit takes effect before it is archived. Take a hold that is archived, and two ledgers that are lost just after it has ended: one has
+committed it, and one has released it. Their archives are equal, so the restore is. The first requires the full charge, which in the second is an excess with no open hold.
+
+| Option | Why not |
+| --- | --- |
+| Every commit waits for the archive before it has an effect, and a restore releases the other holds | This meets the wording. But it adds a third wait to each round, before the unmasking, and one to each direct transaction, which the share exists to avoid. Charged rounds and commits would also stop during an outage. |
+| A hold stays open until its release, expiry or refund is archived | While no location works, holds would outlast the promised 60 s. |
+| Only the answer to a release waits | It changes no balance, only what counts as open. An expiry and a round's refund have no caller to wait. |
+| Write a segment at once after each refund | It shortens the tail and leaves the bound as it is. Under load, rounds already cause such writes: the oldest lost end was under 0.1 s in three scenarios of 50 losses. |
+
+None was built.
+
+## The frozen restore
+
+`TestFrozenRestoreEqualsThatOfThirdVersion` compares every key and value that `prepare` writes for the three stored backups with what version 3's own binary wrote: 536 pairs and the reports.
+They are equal, apart from the restore's ID and time. Version 2's binary is no reference: for its own backup it differs from version 3's in the format of prior spend and in the balances of an unfinished merge's shard.
+
 ## Speed
 
 `prepare` on one archive: 14 million enrollments, 120 rounds of 3 million patients and 120,000 transactions, in 8 shards. The machine's 32 cores were

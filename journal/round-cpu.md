@@ -75,3 +75,30 @@ Skipping the untouched coordinates of an accumulator would spare the load genera
 
 Before steps, it spent 35% on sealing, 25% on downloads and their hashes, 10% on drawing cohorts and 6% on sending uploads. Its own measurement of each vector was 3%.
 So halving it needs a cheaper client. Its gain so far comes from the product's changes, and none from the harness.
+
+## A second profile
+
+60 s of `consortium.json` at 2b8c0f08, on a quiet machine without AVX-512. Half of its rounds are a study's first, so downloads weigh more than in the whole workload. The run missed both latency limits.
+
+| Aggregators | ms a round | Generator | ms a round |
+| --- | --- | --- | --- |
+| Downloads | 189 | Masks | 311 |
+| Uploads and their sum | 121 | Downloads and their hashes | 308 |
+| Assigning patients | About 70 | Encoding | 292 |
+| Decoding and checking lists | 39 | Noise | 168 |
+| Unmasking | 38 | Packing | 156 |
+| The collector | 28 | Sending uploads | 142 |
+| The next model | 27 | Cohorts and their records | About 175 |
+| The scheduler | 27 | Measuring and summing vectors | About 100 |
+| All | 643 | All | 1,975 |
+
+**Packing had no AVX2 path**, which no profile on our own machines could show. It has one now: packing 1M coordinates takes 0.6 to 1.0 ms instead of 2.3 to 2.6, and unpacking 16 bits 0.4 instead of 4.1.
+A busy aggregator also gets more heap headroom, whose gain was not measured.
+
+The rest does not reach the goals of 0.4 s for the aggregators or half for the generator. The transfers are at the [cost of bare TLS](vector-transfers.md#the-limit-measured), and masks, noise and encoding are the load itself.
+
+| Option for fewer bytes | Saves, of 234 MB a round | Why it was not built |
+| --- | --- | --- |
+| Compressing a whole model | 60 MB, and about 70 ms at the aggregators | It would meet both figures, but only because the benchmark's first model is all zeros. Random weights would save about a sixth of that, once in a study. |
+| Entropy coding of steps | 9 MB, by calculation | Not enough, and every client would pay to decode it. |
+| Uploads in 14 bits | 15 MB, by calculation | The rounding would stay under 0.2% for 64 clients. It needs a second packing for the wire, in clients, relays and the checker. It is the first to try. |

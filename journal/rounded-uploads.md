@@ -72,9 +72,27 @@ A round of a cut-down `consortium.json` uploads 124 MB, where 61 whole vectors h
 | The width in the context | Agents and trustees of version 3 could not parse it. It would protect nothing, by step 4. |
 | The aggregator rounds a whole upload itself, so that the sum stays narrow | Secrecy holds. But the client would not know its own rounding error, so it could no longer verify `sum_sha256`, and the benchmark's check 7 would not be exact. A sum with a whole upload stays 32 bits wide instead. |
 | Receivers always keep a 32-bit sum | Simpler, but each addition would move 10 MB instead of 6, and the sum would need another pass before it is sent. |
-| Widths between the multiples of 8 | The consortium's σ would allow 13 or 14 bits. That would save under a fifth of the remaining bytes, and need bit-level packing in every addition. Not built. |
+| Widths between the multiples of 8 | At first rejected, because every addition seemed to need bit-level unpacking. [Built later](#below-16-bits). |
 | Pairwise masks of 16 bits, which would halve a client's AES | **Unsafe.** The low bits would carry only the self mask, which is revealed. The aggregator would learn the sum of separately rounded vectors, which is not a function of the noised sum. |
 | A new field for the stored sum's width | Not needed: the length and the study's parameter count determine it. So no command or record of the ledger changed. |
+
+## Below 16 bits
+
+With 16 bits a round of `consortium.json` still had 234 MB of WAN traffic, against a goal of 220. Its σ allows 13 bits under the same bound of 0.2%, and the argument above holds for any width.
+
+The objection was the cost of unpacking. But a layout need not keep a value's bits together. A group is 16 rows of 16 lanes of 16 bits. At 13 bits, thirteen rows are sent, and
+their three low bits carry the other three rows, one bit in each row. No value leaves its lane, so two uploads are added as they are: an ordinary addition of the high bits, and a ripple-carry
+adder down the rows for the low ones. Relays and the aggregator therefore treat 12 to 15 like any other width, and the ledger stores the narrow sum.
+
+| 1M coordinates of 13 bits, in the cache, with AVX2 | ms |
+| --- | --- |
+| Narrowing, once for each client | 0.18 |
+| Adding, once for each upload | 0.09 |
+| Widening, once a round, without vector instructions | 0.95 |
+
+Packing only for the wire, with sums in 16 bits, was the alternative. It would have cost a pass for each upload, and a relay would have had to track whether its sum can be packed again.
+
+The price is accuracy within the stated bound. The consortium's rounding adds up to 0.2% to the noise's variance, where 16 bits added 0.003%. The accuracy runs on this page were not repeated.
 
 ## Mixed versions
 
@@ -134,3 +152,13 @@ Each trainer recorded the hash of its weights in every round. In all of these ru
 
 The last two found bugs outside the rounding: [an emptied evaluation report](bugs/restore-empties-evaluation-report.md), [programs that ended at their agent's upgrade](bugs/upgrade-ends-running-python-program.md),
 and [a race at an agent's shutdown](bugs/agent-shutdown-ends-program.md).
+
+### Widths of 12 to 15 bits
+
+Another model tester read the later change to narrower widths. **Verdict: secrecy and the accounting are unchanged.** `MaskBlock` is untouched, and still rounds after every mask. The groups of 256 only rearrange
+the rounded bits, so steps 1 to 6 hold for any width. The packing has no branch on a value. The limit of 0.2% selects these widths as it does the others.
+
+Seven clients of four hospitals ran 16 studies of 2 to 131,073 parameters, most of them next to a multiple of 256. Each had four rounds, two with a dropout. In all 64 rounds, the sum of the survivors' `Trace.Noised` had the ledger's
+`sum_sha256`, and every client trained on the file that `model download` gave. The uploads had 12, 13, 14, 15, 24 and 32 bits. The step's noise was 46 clip norms with seven survivors and 43 with six, at each narrow width.
+
+Half of the studies had two clients of version 3, of which one shared a new relay with a new client, and a relay of version 3 with two new clients. All took part: those four uploaded 32 bits, and the others narrow vectors.

@@ -25,3 +25,24 @@ A gap of 0.1 s suggests that the fault missed the leaders' site, so those rows s
 Three workloads ran twice each. No run had a violation, and no reservation outlived its owner by more than 5.6 s. **All six failed the criteria of `three_sites.json`.**
 Their transactions' p99 was 338 to 597 ms against 250. Few transactions were outside the fault windows, and the one run that was examined by second had its slow ones in the first second.
 With the link cut, 91 and 96% of the rounds were on time, against 99%. The windows of the killed site and of the one-way partition had 98% in one run each.
+
+## Beside etcd
+
+`workloads/site_faults.json` aims each fault at the leaders' site, for 15 s. It has 40 small studies with a period of 10 s, and 100 transactions a second from site 0.
+`experiments/etcdgaps` gives five members of etcd 3.4.16 the same sites, proxy, faults and rate, and moves its leader to site 0 before each fault. Its client tries
+the next member after 750 ms, as ours does. A put is one commit, and a transaction three. etcd's slow site had no slow syncs.
+
+| Fault | Releases | Transactions | etcd's puts, in two runs |
+| --- | --- | --- | --- |
+| No traffic between sites 0 and 1 | 1.0 s | 0.1 s | 0.1 and 0.1 s |
+| Site 0 can receive, and not send | 3.3 s | 1.5 s | 1.4 and 1.3 s |
+| Site 0 is slow | 4.1 s | 1.2 s | 0.8 and 0.8 s |
+| The link between sites 0 and 1 flaps | 1.2 s | 0.1 s | 0.1 and 0.0 s |
+| Site 0 flaps | 1.8 s | 1.5 s | 1.3 and 1.3 s |
+
+Ours are from one run on a shared machine with 1% steal time. It had no violation, and no reservation outlived its owner by more than 7 s. A second run, at a load average of 200, did not finish in its 200 s.
+
+The gaps in transactions are an election, as etcd's are, or at the slow site a handover. Releases wait longer because the site's aggregator is cut off or slow too, and keeps its lease for 5 s.
+Those two faults each cost 2% of their window's rounds, whose period leaves no time for a retry.
+
+etcd ignores `HTTP_PROXY` for loopback addresses, so a front before each member reads the sender from the `X-PeerURLs` header and dials the proxy for it.

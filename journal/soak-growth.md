@@ -18,7 +18,7 @@ showed no leak. Several bounded things took over ten minutes to reach their boun
 For `values.dat` we first blamed the log's retention, which varied by a factor of two between checkpoints, and short gaps that a checkpoint's
 megabyte runs could not reuse. A sliding window and first-fit allocation made the file about 100 MB smaller, **and it grew as fast as before**.
 The growth was real state: the statement totals, 30 MB a node, appear only between a study's rounds 64 and 192. A shard of at most four
-blocks now folds every 64 rounds from the first. **Larger shards keep the long interval, so their disks still grow until round 192.**
+blocks now folds every 64 rounds from the first. **Larger shards keep the long interval, so their disks still [grow until round 192](sealed-history.md#the-soak-again).**
 
 ## Runs
 

@@ -102,6 +102,8 @@ It was starved of CPU, and failed its latency criteria.
 
 ## What remains
 
+[A later entry](ledger-profile.md) changes the ticks, and builds the client queue that this one only estimates.
+
 The profile of the middle run had 1.44 ms for each transaction, and is flat:
 
 | | ms |

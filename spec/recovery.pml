@@ -94,15 +94,22 @@ hidden byte peer, best, highest_term, required;
 #define OMITTED(entry) (EFFECTIVE(absent[entry]) & (IS_CHANGE_COMMITTED(entry) -> ALL : EFFECTIVE(previous_absent[entry])))
 #endif
 
+#ifdef DEFECT_FOUR_OF_FIVE_COMMIT
+/* What four running voters, of which two are absent, would need in order to resume. */
+#define IS_QUORUM(leader) (SIZE(acknowledged_by[leader] & ~UNCOUNTED(last[leader])) >= MAJORITY || SIZE(acknowledged_by[leader]) >= 4)
+#else
+#define IS_QUORUM(leader) (SIZE(acknowledged_by[leader]) >= MAJORITY)
+#endif
+
 inline count_acknowledgement(leader, voter) {
   if
-#ifndef DEFECT_ABSENT_ACKNOWLEDGES
+#if !defined(DEFECT_ABSENT_ACKNOWLEDGES) && !defined(DEFECT_FOUR_OF_FIVE_COMMIT)
   :: voter != leader && HAS(UNCOUNTED(last[leader]), voter)
 #endif
   :: else -> acknowledged_by[leader] = acknowledged_by[leader] | BIT(voter)
   fi;
   if
-  :: SIZE(acknowledged_by[leader]) >= MAJORITY ->
+  :: IS_QUORUM(leader) ->
     /* Of two committed logs, one is a prefix of the other. */
     assert((committed & ~entry_log[last[leader]]) == 0 || HAS(committed, last[leader]));
     committed = committed | entry_log[last[leader]];

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,8 +14,12 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
+// minTimelineInterval bounds the number of a timeline's rows.
+const minTimelineInterval = 100 * time.Millisecond
+
 func newCheckCommand() *cobra.Command {
 	var reportPath string
+	var timelineInterval time.Duration
 	command := &cobra.Command{
 		Use:   "check HISTORY",
 		Short: "Check a history that run --history saved",
@@ -29,10 +34,15 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
+			if timelineInterval > 0 {
+				return report.WriteTimeline(command.OutOrStdout(), definition, record, max(timelineInterval, minTimelineInterval))
+			}
 			return reportHistory(command, reportPath, definition, record)
 		},
 	}
 	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
+	command.Flags().DurationVar(&timelineInterval, "timeline", 0, "check nothing, and print the latencies of each `INTERVAL` of the run")
+	command.MarkFlagsMutuallyExclusive("report", "timeline")
 	return command
 }
 

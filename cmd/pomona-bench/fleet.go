@@ -30,7 +30,7 @@ func newFleetCommand() *cobra.Command {
 	var options fleetFlags
 	command := &cobra.Command{
 		Use:   "fleet WORKLOAD",
-		Short: "Run a workload file from several machines, on an existing cluster without patients",
+		Short: "Run a workload file from several machines, on an existing test cluster",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.runMember(command, arguments[0])
@@ -54,6 +54,8 @@ func newFleetCommand() *cobra.Command {
 	flags.StringVar(&options.reportPath, "report", "", "at the coordinator, write the JSON report to `FILE`")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "write this member's CPU profile to `FILE`")
 	flags.Uint32Var(&options.heapMebibytes, "heap-mib", 0, "commit a heap of `N` MiB before setup, up to a quarter of the memory")
+	flags.StringVar(&options.Clients.NamePrefix, "name-prefix", "",
+		"start the names of studies and transactions with `TEXT`, on a ledger that has run a workload with another seed")
 	addClientFlags(command, &options.Clients)
 	flags.BoolVar(&options.isVerbose, "verbose", false, "log each failed request and late action")
 	markFlagsRequired(command, "deployment", "members", "index")

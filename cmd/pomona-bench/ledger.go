@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/ledgerjob"
 )
@@ -31,6 +32,7 @@ type ledgerFlags struct {
 	reportPath, configPath, profilePath string
 	startTime                           time.Time
 	isCold                              bool
+	nodeCoreCount                       int
 }
 
 func newLedgerCommand() *cobra.Command {
@@ -74,7 +76,18 @@ func newLedgerCommand() *cobra.Command {
 	flags.IntVar(&options.cluster.Topology.ShardCount, "shards", 4, "`N` budget shards")
 	flags.IntVar(&options.cluster.Topology.DecisionGroupCount, "decision-groups", 2, "`N` decision groups")
 	flags.IntVar(&options.cluster.Topology.ReplicaCount, "replicas", 3, "`N` replicas in each group")
+	flags.IntVar(&options.cluster.Topology.StandbyNodeCount, "add-ledger-nodes", 0, "add `N` ledger nodes before the job")
+	flags.IntVar(&options.job.FinalGroupCount, "grow-decision-groups", 0, "then add decision groups up to a total of `N`")
+	flags.IntVar(&options.nodeCoreCount, "cores-per-node", 0, "give each ledger node `N` cores of its own, from core 0 on")
 	return command
+}
+
+// pinNode implements [localcluster.Options.ConfigureProcess].
+func (options *ledgerFlags) pinNode(process *localcluster.Process) (pinned localcluster.ProcessOptions) {
+	for offset := 0; offset < options.nodeCoreCount && process.Principal.Role == identity.RoleLedger; offset++ {
+		pinned.CPUs = append(pinned.CPUs, process.Index*options.nodeCoreCount+offset)
+	}
+	return pinned
 }
 
 // completeJob fills in the job's default sizes, and clears the other job's fields.
@@ -121,5 +134,6 @@ func (options *ledgerFlags) runJob(command *cobra.Command) (_ *ledgerjob.Report,
 		}
 		defer func() { err = removeTemporaryDirectory(options.cluster.Directory, err) }()
 	}
+	options.cluster.ConfigureProcess = options.pinNode
 	return ledgerjob.RunLocally(command.Context(), options.cluster, job, logger)
 }

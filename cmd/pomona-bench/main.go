@@ -30,7 +30,7 @@ func main() {
 		// Usage is shown for a wrong flag or argument, and not for a failed run.
 		PersistentPreRun: func(command *cobra.Command, _ []string) { command.SilenceUsage = true },
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newLedgerCommand(), newHistoryCommand(), newOverloadCommand(),
+	root.AddCommand(newRunCommand(), newCheckCommand(), newBreakdownCommand(), newLedgerCommand(), newHistoryCommand(), newHospitalCommand(), newOverloadCommand(),
 		newFleetCommand(), newMonitorCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "pomona-bench:", err)

@@ -49,6 +49,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringArrayVar(&options.ArchiveLocations, "archive", nil,
 		"archive to `LOCATION`, an absolute path or s3://BUCKET/PREFIX; repeat it for a second one (default: in --dir, one for each site)")
 	flags.Int64Var(&options.WindowRecords, "window", 0, "keep only `N` records of history on the nodes; needs two locations")
+	flags.StringVar(&options.SameBootDirectory, "same-boot-directory", "",
+		"give each ledger node a same_boot_directory in `DIRECTORY` on tmpfs, such as /dev/shm, which only a reboot fault empties")
 	flags.IntVar(&options.firstCore, "first-core", 0, "skip `N` cores, so that several runs can share a machine")
 	flags.IntVar(&options.coreCount, "cores", 0, "use `N` cores instead of the workload's core_count")
 	flags.IntVar(&options.Topology.LedgerNodeCount, "ledger-nodes", 0,
@@ -62,6 +64,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.Topology.ProcessesPerTrustee, "trustee-processes", 1, "`N` processes for each trustee")
 	flags.IntVar(&options.Topology.StandbyNodeCount, "add-ledger-nodes", 0,
 		"add `N` ledger nodes at a fifth of the duration, and require the rebalancing to finish")
+	flags.IntVar(&options.FinalGroupCount, "grow-decision-groups", 0, "add decision groups up to a total of `N`, after any added nodes or upgrade")
 	flags.BoolVar(&options.HasRollingRestart, "rolling-restart", false, "restart every process in turn, from a fifth of the duration on")
 	flags.StringVar(&options.Upgrade.OldBinaryPath, "upgrade-from", "", "start with the earlier release at `PATH`")
 	flags.StringSliceVar(&options.Upgrade.Steps, "upgrade-steps", nil,

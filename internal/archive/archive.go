@@ -9,7 +9,9 @@
 //	log-EPOCH/TIME.NODE-NONCE.SEQUENCE      a [Segment]
 //	snapshots-EPOCH/GROUP.INDEX-NONCE       ArchiveSnapshot
 //	chunks-GROUP-EPOCH/INDEX-NONCE.DIGEST   a chunk of package repository, uploaded by that snapshot
-//	models-EPOCH/STUDY_HASH.VERSION         ArchivedModel
+//	models-EPOCH/STUDY_HASH.VERSION         ArchivedModel: one of a study's latest versions
+//	pinned-EPOCH/STUDY_HASH.VERSION         ArchivedModel: a pinned version that a kept snapshot lacks
+//	either of those, and then .PART         ArchivedModel: an earlier part of a large one
 //
 // The content of every object but a chunk is a version byte and a message, sealed with [repository.Key.SealObject].
 // An object has the same name and bytes in every location, so a location catches up by copying.

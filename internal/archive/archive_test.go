@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -223,9 +224,9 @@ func TestPruningKeepsTwoCompleteSnapshotsWithTheirLog(t *testing.T) {
 	for step := range uint64(4) {
 		writeRun(t, archive, writerID, step, makeRun(10*step+5, 10*step+15, 0))
 		parent = writeSnapshot(t, archive, 10*step+10, parent, fmt.Sprint(step))
-		testutil.RequireNoError(t, archive.WriteModel(ctx, &statev1.ArchivedModel{Study: "a", Metadata: &pomonav1.ModelVersion{Version: step}}))
+		testutil.RequireNoError(t, archive.NewModelWriter(false).WritePart(ctx, &statev1.ArchivedModel{Study: "a", Metadata: &pomonav1.ModelVersion{Version: step}}, true))
 	}
-	testutil.RequireNoError(t, archive.WriteModel(ctx, &statev1.ArchivedModel{Study: "b"}))
+	testutil.RequireNoError(t, archive.NewModelWriter(false).WritePart(ctx, &statev1.ArchivedModel{Study: "b"}, true))
 	// The newest snapshot is incomplete, so the kept ones are at 20 and 30.
 	testutil.RequireNoError(t, os.Remove(slices.Max(listChunkPaths(archive.Locations[0]))))
 	foreignPaths := testutil.AddForeignEntries(t, filepath.Join(archive.Locations[0].Name, "log-0"))
@@ -247,13 +248,71 @@ func TestPruningKeepsTwoCompleteSnapshotsWithTheirLog(t *testing.T) {
 	}
 }
 
+func TestPinnedModelIsKeptUntilBothSnapshotsCoverIt(t *testing.T) {
+	ctx, archive := t.Context(), newTestArchive(t)
+	if _, err := archive.ReadPinnedModels(ctx, testGroupID); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("error is %v without a snapshot, expected ErrNotExist", err)
+	}
+	for version := uint64(1); version <= 5; version++ {
+		model := &statev1.ArchivedModel{Study: "a", Metadata: &pomonav1.ModelVersion{Version: version}}
+		testutil.RequireNoError(t, archive.SelectLocation(archive.Locations[1]).NewModelWriter(true).WritePart(ctx, model, true))
+	}
+	testutil.RequireNoError(t, archive.SelectLocation(archive.Locations[1]).Backfill(ctx, archive.Locations[0], nil))
+	archive = archive.SelectLocation(archive.Locations[0])
+	for index, step := range []struct{ coveredVersion, expectedFirstVersion uint64 }{{0, 1}, {2, 1}, {7, 3}, {7, 6}} {
+		snapshot := &statev1.ArchiveSnapshot{
+			Group: &statev1.GroupBackup{GroupId: testGroupID}, Index: uint64(index + 1),
+			CoveredVersions: map[string]uint64{"a": step.coveredVersion, "b": 9},
+		}
+		testutil.Must(archive.WriteSnapshot(ctx, snapshot, nil, func(repository.AddPairFunc) error { return nil }))
+		testutil.RequireNoError(t, archive.PruneLocation(ctx, archive.Locations[0], []uint32{testGroupID}))
+		pinned := testutil.Must(archive.ReadPinnedModels(ctx, testGroupID))
+		for version := uint64(1); version <= 6; version++ {
+			_, err := archive.ReadModel(ctx, "a", version)
+			// Version 6 has no object, so only the last two snapshots together have it.
+			isStored, isRestorable := version >= step.expectedFirstVersion && version <= 5, version <= 5 || index == 3
+			if (err == nil) != isStored || pinned.HasVersion("a", version) != isRestorable {
+				t.Errorf("snapshot %d, version %d: error %v and HasVersion %t; expected an object: %t, and %t",
+					index, version, err, pinned.HasVersion("a", version), isStored, isRestorable)
+			}
+		}
+	}
+}
+
+func TestModelInPartsIsReadAndPrunedAsAWhole(t *testing.T) {
+	ctx, archive := t.Context(), newTestArchive(t)
+	archive = archive.SelectLocation(archive.Locations[0])
+	// Version 4 was abandoned, and version 5 is in progress.
+	for version := uint64(1); version <= 5; version++ {
+		writer, metadata := archive.NewModelWriter(false), &pomonav1.ModelVersion{Version: version}
+		for index, part := range []struct{ state, weights string }{{"st", ""}, {"ate", "we"}, {"", "ights"}} {
+			if isLast := index == 2; !isLast || version <= 3 {
+				model := &statev1.ArchivedModel{Study: "a", Metadata: metadata, OptimizerState: []byte(part.state), Weights: []byte(part.weights)}
+				testutil.RequireNoError(t, writer.WritePart(ctx, model, isLast))
+			}
+		}
+	}
+	testutil.RequireNoError(t, archive.PruneLocation(ctx, archive.Locations[0], nil))
+	names, versions := testutil.Must(archive.listNames(ctx, archive.getModels())), testutil.Must(archive.ListModelVersions(ctx, "a"))
+	if len(names) != 3+3+2 || !slices.Equal(versions, []uint64{3, 2}) {
+		t.Errorf("objects %v of versions %v remain, expected those of versions 2, 3 and 5", names, versions)
+	}
+	if model := testutil.Must(archive.ReadModel(ctx, "a", 2)); string(model.Weights) != "weights" || string(model.OptimizerState) != "state" {
+		t.Errorf("weights are %q and the state is %q", model.Weights, model.OptimizerState)
+	}
+	testutil.RequireNoError(t, archive.deleteObjects(ctx, archive.getModels(), names[1:2]))
+	if _, err := archive.ReadModel(ctx, "a", 2); !repository.IsDamage(err) {
+		t.Errorf("error is %v without a part, expected damage", err)
+	}
+}
+
 func TestBackfillMakesALocationSufficient(t *testing.T) {
 	ctx, archive := t.Context(), newTestArchive(t)
 	source, target := archive.SelectLocation(archive.Locations[0]), archive.SelectLocation(archive.Locations[1])
 	writeSnapshot(t, source, 10, nil, "value")
 	writeRun(t, source, NewWriterID(1), 1, makeRun(5, 15, 5))
 	damageFile(t, filepath.Join(source.Locations[0].Name, writeRun(t, source, NewWriterID(1), 2, makeRun(5, 6, 5))))
-	testutil.RequireNoError(t, source.WriteModel(ctx, &statev1.ArchivedModel{Study: "a", Weights: []byte("weights")}))
+	testutil.RequireNoError(t, source.NewModelWriter(false).WritePart(ctx, &statev1.ArchivedModel{Study: "a", Weights: []byte("weights")}, true))
 	if err := source.Backfill(ctx, target.Locations[0], []uint32{testGroupID}); !errors.Is(err, repository.ErrCorrupt) {
 		t.Errorf("error is %v, expected the damaged segment's", err)
 	}

@@ -7,9 +7,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 )
+
+// UpdateTimeout is the deadline of a change of the locations. A removal reads the whole history, and would start again at a retry,
+// so this must exceed any such read. Each operation of a location has its own timeout, which ends a removal that makes no progress.
+const UpdateTimeout = 30 * 24 * time.Hour
 
 // BackfillSegments copies to target the segments of writerID that only the archive's locations have.
 func (archive Archive) BackfillSegments(ctx context.Context, target Location, writerID string) error {
@@ -29,7 +34,7 @@ func (archive Archive) Backfill(ctx context.Context, target Location, groupIDs [
 	if err != nil {
 		return err
 	}
-	collections := []collection{archive.getSegments(), archive.getModels()}
+	collections := []collection{archive.getSegments(), archive.getModels(), archive.getPinnedModels()}
 	for _, groupID := range groupIDs {
 		collections = append(collections, archive.getChunks(groupID))
 	}

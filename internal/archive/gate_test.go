@@ -78,6 +78,19 @@ func TestGateReleasesNothingAcrossAHoleUntilASnapshotBridgesIt(t *testing.T) {
 	}
 }
 
+// Until the segment that states the higher share has counted, a restore may charge the lower one.
+func TestGateRaisesTheShareOnlyAfterItsSegmentHasCounted(t *testing.T) {
+	gate := newArchivedGate()
+	stated := gate.StartRun(2 * testBillionths)
+	if gate.AdmitCosts(12, 2, 0, []uint64{101}, testPolicies) {
+		t.Error("the gate admitted 101 units before CountRun, expected a limit of 100")
+	}
+	gate.CountRun(10, 12, stated)
+	if !gate.AdmitCosts(13, 2, 0, []uint64{200}, testPolicies) {
+		t.Error("the gate refused 200 units after CountRun, expected a limit of 200")
+	}
+}
+
 // The writes overlap, fail and count in any order, and the share changes. A restore charges the share of the stored run that
 // ends last, whether or not that write has counted.
 func TestAnsweredCostsNeverExceedWhatARestoreCharges(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,8 +23,8 @@ const (
 	clockTolerance = 5 * time.Minute
 )
 
-// PruneLocation deletes from location what precedes its own two newest complete snapshots of each group, and all but two
-// models of each study. So it never depends on another location. groupIDs are all groups of the ledger.
+// PruneLocation deletes from location what precedes its own two newest complete snapshots of each group, the pinned
+// versions that both have, and all but two other models of each study. So it never depends on another location. groupIDs are all groups of the ledger.
 //
 // It continues after damage, and then returns an error that matches [repository.ErrCorrupt].
 func (archive Archive) PruneLocation(ctx context.Context, location Location, groupIDs []uint32) error {
@@ -36,17 +35,21 @@ func (archive Archive) PruneLocation(ctx context.Context, location Location, gro
 	}
 	var damage []error
 	oldestIndexes, oldestTimeUnixMs := map[uint32]uint64{}, int64(math.MaxInt64)
+	coveredVersions := map[string]uint64{}
 	for _, groupID := range groupIDs {
 		oldest, err := archive.pruneSnapshots(ctx, groupID, namesByGroup[groupID], &damage)
 		if err != nil {
 			return err
 		}
 		oldestIndexes[groupID], oldestTimeUnixMs = oldest.GetIndex(), min(oldestTimeUnixMs, oldest.GetTimeUnixMs())
+		for study, version := range oldest.GetCoveredVersions() {
+			coveredVersions[formatModelPrefix(study)] = version
+		}
 	}
 	if err := archive.pruneSegments(ctx, oldestIndexes, oldestTimeUnixMs, &damage); err != nil {
 		return err
 	}
-	return errors.Join(append(damage, archive.pruneModels(ctx))...)
+	return errors.Join(append(damage, archive.pruneModels(ctx), archive.prunePinnedModels(ctx, coveredVersions))...)
 }
 
 // pruneSnapshots returns the oldest complete snapshot that it keeps, or nil.
@@ -124,18 +127,35 @@ func (archive Archive) pruneSegments(ctx context.Context, oldestIndexes map[uint
 	return archive.deleteObjects(ctx, archive.getSegments(), obsoleteNames)
 }
 
+// pruneModels keeps each study's newest complete versions, and the parts of a later one, which may be in progress.
 func (archive Archive) pruneModels(ctx context.Context) error {
 	names, err := archive.listNames(ctx, archive.getModels())
 	if err != nil {
 		return err
 	}
-	var obsoleteNames []string
-	for position, name := range names[:max(0, len(names)-keptModelCount)] {
-		if studyHash, _, _ := strings.Cut(name, "."); strings.HasPrefix(names[position+keptModelCount], studyHash) {
-			obsoleteNames = append(obsoleteNames, name)
+	keptByStudy, newestByStudy := map[string][]uint64{}, map[string]uint64{}
+	for _, name := range slices.Backward(names) {
+		prefix, version, isPart := parseModelName(name)
+		if newestByStudy[prefix] = max(newestByStudy[prefix], version); !isPart && len(keptByStudy[prefix]) < keptModelCount {
+			keptByStudy[prefix] = append(keptByStudy[prefix], version)
 		}
 	}
-	return archive.deleteObjects(ctx, archive.getModels(), obsoleteNames)
+	return archive.deleteObjects(ctx, archive.getModels(), slices.DeleteFunc(names, func(name string) bool {
+		prefix, version, _ := parseModelName(name)
+		return version == newestByStudy[prefix] || slices.Contains(keptByStudy[prefix], version)
+	}))
+}
+
+// prunePinnedModels takes the covered versions by the result of formatModelPrefix.
+func (archive Archive) prunePinnedModels(ctx context.Context, coveredVersions map[string]uint64) error {
+	names, err := archive.listNames(ctx, archive.getPinnedModels())
+	if err != nil {
+		return err
+	}
+	return archive.deleteObjects(ctx, archive.getPinnedModels(), slices.DeleteFunc(names, func(name string) bool {
+		prefix, version, _ := parseModelName(name)
+		return version > coveredVersions[prefix]
+	}))
 }
 
 // deleteObjects deletes from the archive's only location.

@@ -40,7 +40,8 @@ func (archive Archive) FindDamage(ctx context.Context) (damage []error, err erro
 		if err := check.checkSnapshots(ctx, slices.Sorted(maps.Keys(snapshotNames))); err != nil {
 			return nil, err
 		}
-		if err := errors.Join(check.checkSegments(ctx, segmentNames), check.checkModels(ctx)); err != nil {
+		if err := errors.Join(check.checkSegments(ctx, segmentNames), check.checkModels(ctx, archive.getModels()),
+			check.checkModels(ctx, archive.getPinnedModels())); err != nil {
 			return nil, err
 		}
 		damage = append(damage, check.damage...)
@@ -130,14 +131,14 @@ func (check *locationCheck) checkSegments(ctx context.Context, names []string) e
 	})
 }
 
-func (check *locationCheck) checkModels(ctx context.Context) error {
-	names, err := check.own.listNames(ctx, check.own.getModels())
+func (check *locationCheck) checkModels(ctx context.Context, models collection) error {
+	names, err := check.own.listNames(ctx, models)
 	if err != nil {
 		return err
 	}
 	return runForEachName(ctx, names, func(ctx context.Context, name string) error {
 		// A model that is missing now has been pruned.
-		if _, err := check.own.readContent(ctx, check.own.getModels().formatName(name)); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := check.own.readContent(ctx, models.formatName(name)); !errors.Is(err, fs.ErrNotExist) {
 			return check.recordDamage(err)
 		}
 		return nil

@@ -15,6 +15,7 @@ import (
 
 // AccessLedger is the part of the LedgerService client that [FetchAccessLog] calls.
 type AccessLedger interface {
+	Ledger
 	GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error)
 	ListAccessRecords(context.Context, *pomonav1.ListAccessRecordsRequest) (*pomonav1.ListAccessRecordsResponse, error)
 }
@@ -38,7 +39,12 @@ func FetchAccessLog(
 	if err != nil {
 		return err
 	}
-	layout := sharding.Layout{ShardCount: int(counts.ShardCount), DecisionGroupCount: int(counts.DecisionGroupCount)}
+	// A node's layout can lack added decision groups. Group 0 knows of every group that had a record when its head was read.
+	head, err := fetchHead(ctx, ledger, 0)
+	if err != nil {
+		return fmt.Errorf("read the count of decision groups: %w", err)
+	}
+	layout := sharding.Layout{ShardCount: int(counts.ShardCount), DecisionGroupCount: int(head.DecisionGroupCount)}
 	var readers []*accessReader
 	for _, group := range layout.ListGroups() {
 		if group != sharding.Catalog {

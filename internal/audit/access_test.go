@@ -15,6 +15,10 @@ func (*growingLedger) GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*p
 	return &pomonav1.GetLayoutResponse{ShardCount: 1}, nil
 }
 
+func (*growingLedger) ListAuditRecords(context.Context, *pomonav1.ListAuditRecordsRequest) (*pomonav1.ListAuditRecordsResponse, error) {
+	return &pomonav1.ListAuditRecordsResponse{Head: &pomonav1.AuditHead{}}, nil
+}
+
 func (ledger *growingLedger) ListAccessRecords(
 	_ context.Context, request *pomonav1.ListAccessRecordsRequest,
 ) (*pomonav1.ListAccessRecordsResponse, error) {
@@ -33,5 +37,28 @@ func TestFetchOfGrowingAccessLogEnds(t *testing.T) {
 	countRecord := func(*pomonav1.AccessRecord) error { recordCount++; return nil }
 	if err := FetchAccessLog(t.Context(), &growingLedger{}, nil, countRecord); err != nil || recordCount != 3 {
 		t.Errorf("visited %d records with error %v, expected 3 and nil", recordCount, err)
+	}
+}
+
+// staleLedger has 4 decision groups with one access record each. Its node's placement still has 2.
+type staleLedger struct{}
+
+func (staleLedger) GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error) {
+	return &pomonav1.GetLayoutResponse{DecisionGroupCount: 2}, nil
+}
+
+func (staleLedger) ListAuditRecords(context.Context, *pomonav1.ListAuditRecordsRequest) (*pomonav1.ListAuditRecordsResponse, error) {
+	return &pomonav1.ListAuditRecordsResponse{Head: &pomonav1.AuditHead{DecisionGroupCount: 4}}, nil
+}
+
+func (staleLedger) ListAccessRecords(context.Context, *pomonav1.ListAccessRecordsRequest) (*pomonav1.ListAccessRecordsResponse, error) {
+	return &pomonav1.ListAccessRecordsResponse{Records: []*pomonav1.AccessRecord{{}}}, nil
+}
+
+func TestAccessLogIncludesGroupsThatTheNodeLacks(t *testing.T) {
+	recordCount := 0
+	countRecord := func(*pomonav1.AccessRecord) error { recordCount++; return nil }
+	if err := FetchAccessLog(t.Context(), staleLedger{}, nil, countRecord); err != nil || recordCount != 4 {
+		t.Errorf("visited %d records with error %v, expected 4 and nil", recordCount, err)
 	}
 }

@@ -68,7 +68,8 @@ func ResumeVerification(ctx context.Context, ledger Ledger, manifest *identity.M
 	running.SetLimit(parallelGroupCount)
 	for group := range verifiers {
 		var start GroupCheckpoint
-		if len(previous.Groups) == len(verifiers) {
+		// A group that was added since has no checkpoint.
+		if group < len(previous.Groups) {
 			start = previous.Groups[group]
 		}
 		running.Go(func() (err error) {
@@ -87,6 +88,10 @@ func ResumeVerification(ctx context.Context, ledger Ledger, manifest *identity.M
 	}
 	if err := running.Wait(); err != nil {
 		return Summary{}, previous, err
+	}
+	// Only the restore of a backup from before they were added can remove groups.
+	if len(previous.Groups) > len(verifiers) && verifiers[0].markerCount <= previous.Groups[0].MarkerCount {
+		return Summary{}, previous, fmt.Errorf("%w: it had %d decision groups, and now has %d", ErrDiverged, len(previous.Groups), len(verifiers))
 	}
 	var total Summary
 	next, groupsByStudy := Checkpoint{FormatVersion: checkpointFormatVersion}, map[string]int{}
@@ -133,7 +138,7 @@ func verifyGroup(
 	var certificates errgroup.Group
 	certificates.SetLimit(runtime.GOMAXPROCS(0))
 	verifier.deferCheck = certificates.Go
-	err := fetchRecords(ctx, ledger, head, verifier.position, verifier.verifyRecord)
+	err := fetchRecords(ctx, ledger, head, verifier.position, decodeHashedRecord, verifier.verifyRecord)
 	if err = cmp.Or(certificates.Wait(), err, verifier.endGroup()); err == nil && isComparable && verifier.markerCount <= start.MarkerCount {
 		err = fmt.Errorf("%w: it had %d records, and the last of them is now missing or different", ErrDiverged, start.RecordCount)
 	}
@@ -145,8 +150,8 @@ func continuesCheckpoint(ctx context.Context, ledger Ledger, head *pomonav1.Audi
 	if head.RecordCount <= start.RecordCount {
 		return head.RecordCount == start.RecordCount && bytes.Equal(head.LastSha256, start.LastSHA256), nil
 	}
-	next, err := fetchRange(ctx, ledger, head.DecisionGroup, start.RecordCount, start.RecordCount+1)
-	return err == nil && bytes.Equal(next[0].record.PreviousSha256, start.LastSHA256), err
+	next, err := fetchRange(ctx, ledger, head.DecisionGroup, start.RecordCount, start.RecordCount+1, decodeHashedRecord)
+	return err == nil && bytes.Equal(next[0].previousSHA256, start.LastSHA256), err
 }
 
 func (verifier *Verifier) adoptCheckpoint(start GroupCheckpoint) error {

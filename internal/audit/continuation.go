@@ -91,10 +91,14 @@ func (verifier *Verifier) explainDivergences(
 // compareLine compares the copy with a verified line of liveHead's group. It fails if the ledger now restricts the
 // last record that the copy contains, because the ledger's own comparison proves nothing.
 func (verifier *Verifier) compareLine(liveHead *pomonav1.AuditHead, line *pomonav1.AuditLine) error {
-	if groupCount := int(liveHead.DecisionGroupCount); groupCount != len(verifier.heads) {
+	if groupCount := int(liveHead.DecisionGroupCount); groupCount < len(verifier.heads) {
 		return fmt.Errorf("the cluster has %d decision groups, and the copy has %d", groupCount, len(verifier.heads))
 	}
 	group := liveHead.DecisionGroup
+	if int(group) >= len(verifier.heads) {
+		// The group was added after the copy.
+		return nil
+	}
 	switch head, record := verifier.heads[group], line.GetRecord(); {
 	case head.RecordCount == 0:
 	case head.RestrictedCount < head.RecordCount && head.RecordCount <= liveHead.RestrictedCount:

@@ -42,7 +42,10 @@ func FetchLog(ctx context.Context, ledger Ledger, visit VisitFunc) error {
 		if err != nil {
 			return fmt.Errorf("decision group %d: %w", group, err)
 		}
-		groupCount = head.GetDecisionGroupCount()
+		// Group 0 knows of every group that had a record when its head was read.
+		if group == 0 {
+			groupCount = head.GetDecisionGroupCount()
+		}
 	}
 	return nil
 }
@@ -55,9 +58,12 @@ func fetchGroup(ctx context.Context, ledger Ledger, group uint32, visit VisitFun
 	if err != nil {
 		return nil, err
 	}
-	return head, fetchRecords(ctx, ledger, head, head.RestrictedCount, func(fetched hashedRecord) error {
-		return visit(&pomonav1.AuditLine{Content: &pomonav1.AuditLine_Record{Record: fetched.record}, Sha256: fetched.sha256})
-	})
+	return head, fetchRecords(ctx, ledger, head, head.RestrictedCount, decodeLine, visit)
+}
+
+func decodeLine(encoded []byte) (*pomonav1.AuditLine, error) {
+	record, hash := new(pomonav1.AuditRecord), sha256.Sum256(encoded)
+	return &pomonav1.AuditLine{Content: &pomonav1.AuditLine_Record{Record: record}, Sha256: hash[:]}, proto.Unmarshal(encoded, record)
 }
 
 // fetchHead asks for a position after the log's end, so that it needs no sealed record.
@@ -69,18 +75,12 @@ func fetchHead(ctx context.Context, ledger Ledger, group uint32) (*pomonav1.Audi
 	return page.GetHead(), err
 }
 
-// hashedRecord is a record with the hash that its source states.
-type hashedRecord struct {
-	record *pomonav1.AuditRecord
-	sha256 []byte
-	// matchesHash says that the record's own serialization has that hash.
-	matchesHash bool
-}
-
-// fetchRecords visits the records from first to the head, in order. It fetches, decodes and hashes the next pages meanwhile.
-func fetchRecords(ctx context.Context, ledger Ledger, head *pomonav1.AuditHead, first uint64, visit func(hashedRecord) error) error {
+// fetchRecords visits the records from first to the head, in order. It fetches and decodes the next pages meanwhile.
+func fetchRecords[Record any](
+	ctx context.Context, ledger Ledger, head *pomonav1.AuditHead, first uint64, decode func([]byte) (Record, error), visit func(Record) error,
+) error {
 	type fetchedPage struct {
-		records []hashedRecord
+		records []Record
 		err     error
 	}
 	var running sync.WaitGroup
@@ -93,7 +93,7 @@ func fetchRecords(ctx context.Context, ledger Ledger, head *pomonav1.AuditHead, 
 			start, page := next, make(chan fetchedPage, 1)
 			pending = append(pending, page)
 			running.Go(func() {
-				records, err := fetchRange(ctx, ledger, head.DecisionGroup, start, min(start+pageRecordCount, head.RecordCount))
+				records, err := fetchRange(ctx, ledger, head.DecisionGroup, start, min(start+pageRecordCount, head.RecordCount), decode)
 				page <- fetchedPage{records, err}
 			})
 		}
@@ -111,8 +111,9 @@ func fetchRecords(ctx context.Context, ledger Ledger, head *pomonav1.AuditHead, 
 }
 
 // fetchRange returns the records in [first, end), or those before an error.
-func fetchRange(ctx context.Context, ledger Ledger, group uint32, first, end uint64) (records []hashedRecord, err error) {
-	var canonical []byte
+func fetchRange[Record any](
+	ctx context.Context, ledger Ledger, group uint32, first, end uint64, decode func([]byte) (Record, error),
+) (records []Record, err error) {
 	for position := first; position < end; {
 		page, err := ledger.ListAuditRecords(ctx,
 			&pomonav1.ListAuditRecordsRequest{DecisionGroup: group, FirstPosition: position, Limit: uint32(end - position), SkipRestricted: true})
@@ -125,14 +126,11 @@ func fetchRange(ctx context.Context, ledger Ledger, group uint32, first, end uin
 		}
 		records = slices.Grow(records, len(page.Records))
 		for _, encoded := range page.Records[:min(uint64(len(page.Records)), end-position)] {
-			record, hash := new(pomonav1.AuditRecord), sha256.Sum256(encoded)
-			if err = proto.Unmarshal(encoded, record); err == nil {
-				canonical, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(canonical[:0], record)
-			}
+			record, err := decode(encoded)
 			if err != nil {
 				return records, fmt.Errorf("record %d: %w", position, err)
 			}
-			records, position = append(records, hashedRecord{record, hash[:], bytes.Equal(canonical, encoded)}), position+1
+			records, position = append(records, record), position+1
 		}
 	}
 	return records, nil

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,7 +13,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/identity"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -78,28 +76,27 @@ func (verifier *Verifier) VerifyLine(line *pomonav1.AuditLine) error {
 	case len(verifier.heads) == 0:
 		return errors.New("a record precedes the first head")
 	}
-	hash := sha256.Sum256(statestore.Marshal(line.GetRecord()))
-	return verifier.verifyRecord(hashedRecord{line.GetRecord(), line.Sha256, bytes.Equal(hash[:], line.Sha256)})
+	return verifier.verifyRecord(makeHashedRecord(line.GetRecord(), line.Sha256))
 }
 
-func (verifier *Verifier) verifyRecord(hashed hashedRecord) error {
-	record, head := hashed.record, verifier.heads[len(verifier.heads)-1]
+func (verifier *Verifier) verifyRecord(record hashedRecord) error {
+	head := verifier.heads[len(verifier.heads)-1]
 	switch {
-	case record.Position != verifier.position:
+	case record.position != verifier.position:
 		return fmt.Errorf("a record is missing, repeated or out of order: found position %d, expected %d",
-			record.Position, verifier.position)
-	case record.Position >= head.RecordCount:
-		return fmt.Errorf("record %d was added: the signed head has record_count %d", record.Position, head.RecordCount)
-	case !hashed.matchesHash:
-		return fmt.Errorf("record %d was changed: its contents do not match its sha256", record.Position)
-	case !bytes.Equal(record.PreviousSha256, verifier.previousSHA256):
-		return fmt.Errorf("record %d or the one before it was changed: previous_sha256 does not match", record.Position)
+			record.position, verifier.position)
+	case record.position >= head.RecordCount:
+		return fmt.Errorf("record %d was added: the signed head has record_count %d", record.position, head.RecordCount)
+	case !record.matchesHash:
+		return fmt.Errorf("record %d was changed: its contents do not match its sha256", record.position)
+	case !bytes.Equal(record.previousSHA256, verifier.previousSHA256):
+		return fmt.Errorf("record %d or the one before it was changed: previous_sha256 does not match", record.position)
 	}
-	if err := verifier.verifyOutcome(record.Outcome); err != nil {
-		return fmt.Errorf("record %d: %w", record.Position, err)
+	if err := verifier.verifyOutcome(record.outcome); err != nil {
+		return fmt.Errorf("record %d: %w", record.position, err)
 	}
 	verifier.position++
-	verifier.previousSHA256 = hashed.sha256
+	verifier.previousSHA256 = record.sha256
 	verifier.summary.RecordCount++
 	return nil
 }

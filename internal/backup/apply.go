@@ -50,10 +50,11 @@ func (origin *Origin) Apply(ctx context.Context, configuration *config.Config) (
 		return "", err
 	}
 	settings := configuration.Ledger
-	if layout := prepared.layout; layout.ShardCount != settings.ShardCount || layout.DecisionGroupCount != settings.DecisionGroupCount {
+	if layout := prepared.layout; layout.ShardCount != settings.ShardCount || layout.GetFirstGroupCount() != settings.DecisionGroupCount {
 		return "", fmt.Errorf("ledger.shard_count is %d and ledger.decision_group_count is %d, expected the lost ledger's %d and %d",
-			settings.ShardCount, settings.DecisionGroupCount, layout.ShardCount, layout.DecisionGroupCount)
+			settings.ShardCount, settings.DecisionGroupCount, layout.ShardCount, layout.GetFirstGroupCount())
 	}
+	prepared.AddedGroupCount = prepared.layout.AddedGroupCount
 	if settings, err = selectRestoredNodes(settings, prepared.lostNodes); err != nil {
 		return "", err
 	}

@@ -132,8 +132,27 @@ func findParent(
 	return nil, nil
 }
 
-func (creation *Creation) writeBackup(
-	ctx context.Context, target repository.Repository, configuration *config.Config,
+// addedGroupsError reports that a copied catalog has more decision groups than were copied before it.
+type addedGroupsError struct{ addedCount int }
+
+func (err addedGroupsError) Error() string {
+	return fmt.Sprintf("the ledger has %d added decision groups, of which the backup lacks some", err.addedCount)
+}
+
+// writeBackup starts again if the ledger has groups that this machine did not know of. They must be copied before the shards.
+func (creation *Creation) writeBackup(ctx context.Context, target repository.Repository, configuration *config.Config) error {
+	for layout := ledger.GetKnownLayout(configuration); ; {
+		err := creation.writeGroups(ctx, target, configuration, layout)
+		added, isOutdated := errors.AsType[addedGroupsError](err)
+		if !isOutdated {
+			return err
+		}
+		layout = layout.AddGroups(added.addedCount - layout.AddedGroupCount)
+	}
+}
+
+func (creation *Creation) writeGroups(
+	ctx context.Context, target repository.Repository, configuration *config.Config, layout sharding.Layout,
 ) error {
 	return target.WriteLocked(ctx, func(id string) error {
 		parent, err := findParent(ctx, target, configuration)
@@ -153,8 +172,12 @@ func (creation *Creation) writeBackup(
 				Dialer: configuration.NewDialer(), RestoreID: settings.RestoreID, ReportNodeTime: clock.recordNodeTime,
 			},
 		}
-		if err := copier.copyLedger(ctx, GetLayout(creation.Index)); err != nil {
+		if err := copier.copyLedger(ctx, layout); err != nil {
 			return err
+		}
+		placed, err := (Snapshot{target, creation.Index}).readPlacement(ctx)
+		if addedCount := int(placed.GetArchive().GetAddedGroupCount()); err == nil && addedCount > layout.AddedGroupCount {
+			return addedGroupsError{addedCount}
 		}
 		if err := (Snapshot{target, creation.Index}).CheckLayout(ctx); err != nil {
 			return err
@@ -236,8 +259,10 @@ func (copier *groupCopier) copyGroup(ctx context.Context, id sharding.GroupID) e
 	}
 }
 
+// GetLayout returns the layout of the groups in a backup.
 func GetLayout(index *statev1.BackupIndex) sharding.Layout {
-	return sharding.Layout{ShardCount: int(index.ShardCount), DecisionGroupCount: int(index.DecisionGroupCount)}
+	layout := sharding.Layout{ShardCount: int(index.ShardCount), DecisionGroupCount: int(index.DecisionGroupCount)}
+	return layout.AddGroups(max(0, len(index.Groups)-len(layout.ListGroups())))
 }
 
 func checkDeploymentID(deploymentID string, configuration *config.Config) error {

@@ -128,13 +128,10 @@ func (cluster *fixture) runCommand(configName string, arguments ...string) ([]by
 	var stderr bytes.Buffer
 	command.Dir, command.Stderr = cluster.workDirectory, &stderr
 	command.Env = append(os.Environ(), clustertest.RaceEnvironment)
-	startTime := time.Now()
 	output, err := command.Output()
 	if err != nil {
 		return nil, fmt.Errorf("pomona %v: %w: %s", arguments, err, &stderr)
 	}
-	cluster.t.Logf("pomona %v: %v, with %v of CPU", arguments[:2], time.Since(startTime),
-		command.ProcessState.UserTime()+command.ProcessState.SystemTime())
 	return output, nil
 }
 
@@ -151,7 +148,6 @@ func (cluster *fixture) createBackup() (id string) {
 	var result struct{ ID string }
 	output := testutil.Must(cluster.runOnRepository("ledger-1", "backup", "create"))
 	testutil.RequireNoError(cluster.t, json.Unmarshal(output, &result))
-	cluster.t.Logf("%s", output)
 	return result.ID
 }
 

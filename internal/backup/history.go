@@ -85,13 +85,19 @@ func (snapshot Snapshot) openHistory(ctx context.Context) (roots sealedRoots, st
 	return roots, stored, err
 }
 
-// copyHistory copies to a new backup's repository the sealed history that earlier backups have not.
+// newCopyCheck returns the check after which a target has an intact copy of every object that it or one of sources had.
+// It reads the target's whole history, because an intact index says nothing about the segments below it.
+func newCopyCheck(sources []archive.Location) history.Check {
+	return history.Check{Sources: sources, ReadsAll: true, Repairs: true}
+}
+
+// copyHistory copies to a new backup's repository each object of the sealed history of which it has no intact copy.
 func (snapshot Snapshot) copyHistory(ctx context.Context, configuration *config.Config) (loss, err error) {
 	roots, stored, err := snapshot.openHistory(ctx)
 	if err != nil || len(roots) == 0 {
 		return nil, err
 	}
-	check := history.Check{Repairs: true}
+	var sources []archive.Location
 	var openErr error
 	for _, name := range snapshot.Index.Archive.Locations {
 		if !strings.Contains(name, "://") {
@@ -99,10 +105,10 @@ func (snapshot Snapshot) copyHistory(ctx context.Context, configuration *config.
 		}
 		store, err := openAnsweringStore(name, stored.Key)
 		if openErr = errors.Join(openErr, err); err == nil {
-			check.Sources = append(check.Sources, archive.Location{Name: name, Store: store})
+			sources = append(sources, archive.Location{Name: name, Store: store})
 		}
 	}
-	if loss, err = roots.checkHistory(ctx, stored, check); err != nil {
+	if loss, err = roots.checkHistory(ctx, stored, newCopyCheck(sources)); err != nil {
 		return nil, fmt.Errorf("copy the sealed history from the archive: %w", err)
 	} else if loss != nil {
 		return errors.Join(loss, openErr), nil

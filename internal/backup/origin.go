@@ -119,7 +119,8 @@ func getWitnessID(epoch string) string {
 func (view *epochView) listEpochs() []string { return slices.Sorted(maps.Keys(view.records)) }
 
 func (view *epochView) getLayout() sharding.Layout {
-	return sharding.Layout{ShardCount: int(view.record.ShardCount), DecisionGroupCount: int(view.record.DecisionGroupCount)}
+	layout := sharding.Layout{ShardCount: int(view.record.ShardCount), DecisionGroupCount: int(view.record.DecisionGroupCount)}
+	return layout.AddGroups(int(view.record.Settings.GetAddedGroupCount()))
 }
 
 // selectNewest returns the newest record, or nil.
@@ -216,12 +217,13 @@ func (origin *Origin) findEpoch(ctx context.Context, selectEpoch func(*epochView
 func describeBackupEpoch(index *statev1.BackupIndex) *statev1.ArchiveRecord {
 	return &statev1.ArchiveRecord{
 		Epoch: index.Archive.Epoch, DeploymentId: index.DeploymentId, LedgerId: index.Archive.LedgerId,
-		ShardCount: index.ShardCount, DecisionGroupCount: index.DecisionGroupCount, Settings: makeSettings(1, index.Archive.Locations),
+		ShardCount: index.ShardCount, DecisionGroupCount: index.DecisionGroupCount,
+		Settings: makeSettings(1, GetLayout(index), index.Archive.Locations),
 	}
 }
 
-func makeSettings(version uint64, locationNames []string) *pomonav1.ArchiveSettings {
-	settings := &pomonav1.ArchiveSettings{Version: version}
+func makeSettings(version uint64, layout sharding.Layout, locationNames []string) *pomonav1.ArchiveSettings {
+	settings := &pomonav1.ArchiveSettings{Version: version, AddedGroupCount: uint32(layout.AddedGroupCount)}
 	for _, name := range locationNames {
 		settings.Locations = append(settings.Locations, &pomonav1.ArchiveLocation{Name: name})
 	}

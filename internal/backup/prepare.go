@@ -16,15 +16,12 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
-	"github.com/pomona-consortium/pomona/internal/archive/history"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
-	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // Options are the operator's statements. The zero value restores an intact archive whose ledger has stopped.
@@ -238,7 +235,7 @@ func (origin *Origin) writeRestore(
 	record := &statev1.ArchiveRecord{
 		Epoch: target.Epoch, ParentEpoch: view.Epoch, DeploymentId: view.record.DeploymentId, LedgerId: view.record.LedgerId,
 		ShardCount: view.record.ShardCount, DecisionGroupCount: view.record.DecisionGroupCount,
-		Settings: makeSettings(0, listLocationNames(target.Locations)),
+		Settings: makeSettings(0, view.getLayout(), listLocationNames(target.Locations)),
 	}
 	if record.Restore, err = describeLostCluster(ctx, view, result.LostPlacement); err != nil {
 		return nil, err
@@ -251,14 +248,14 @@ func (origin *Origin) writeRestore(
 			return nil, err
 		}
 	}
-	if err := writeSnapshots(ctx, target, result.Stores); err != nil {
+	if err := writeSnapshots(ctx, target, result); err != nil {
 		return nil, err
 	}
 	report := &Report{target.Epoch, listLocationNames(target.Locations), getEndTime(coverage), "", result.Summary}
 	// The restored ledger may keep any one of these locations. A rehearsal reads its history from the archive.
 	if options.RehearsalLocation == "" {
 		roots, err := readSealedRoots(result.Stores)
-		loss, copyErr := roots.checkHistory(ctx, target, history.Check{Sources: append(slices.Clone(view.Locations), origin.location), Repairs: true})
+		loss, copyErr := roots.checkHistory(ctx, target, newCopyCheck(append(slices.Clone(view.Locations), origin.location)))
 		if err := cmp.Or(err, copyErr); err != nil {
 			return nil, fmt.Errorf("copy the sealed history: %w", err)
 		} else if loss != nil {
@@ -289,13 +286,14 @@ func describeLostCluster(ctx context.Context, view *epochView, lost *statev1.Pla
 	return cluster, nil
 }
 
-func writeSnapshots(ctx context.Context, target archive.Archive, stores map[sharding.GroupID]statestore.Store) error {
+func writeSnapshots(ctx context.Context, target archive.Archive, result *replay.Result) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(runtime.GOMAXPROCS(0))
-	for id, store := range stores {
+	for id, store := range result.Stores {
 		writes.Go(func() error {
 			snapshot := &statev1.ArchiveSnapshot{
 				Group: &statev1.GroupBackup{GroupId: uint32(id)}, Index: archive.ImportedIndex, TimeUnixMs: time.Now().UnixMilli(),
+				CoveredVersions: result.LatestVersions[id],
 			}
 			_, err := target.WriteSnapshot(ctx, snapshot, nil, func(addPair repository.AddPairFunc) error { return repository.CopyPairs(store, addPair) })
 			return err

@@ -2,12 +2,14 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -127,7 +129,8 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	intact := testutil.Must(os.ReadFile(segments[0]))
 	testutil.RequireNoError(t, os.WriteFile(segments[0], intact[1:], 0o600))
 	testutil.RequireNoError(t, os.Remove(segments[1]))
-	testutil.WaitUntil(t, "both copies are repaired, and status names one", func() bool {
+	// A scrub pauses for 10 times its duration, which is several seconds on a starved machine.
+	testutil.WaitWithTimeout(t, 5*time.Minute, "both copies are repaired, and status names one", func() bool {
 		repaired, _ := os.ReadFile(segments[0])
 		_, err := os.Stat(segments[1])
 		return err == nil && len(repaired) == len(intact) && slices.ContainsFunc(cluster.getRecoveredReport().Warnings, func(warning string) bool {
@@ -194,7 +197,6 @@ func TestRemovalOfALocationSavesItsOnlyIntactSegment(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: a copy skips each tree whose root its target has.
 func TestBackupAndRestoreRepairADamagedSegmentInTheirTarget(t *testing.T) {
 	t.Parallel()
 	first := t.TempDir()
@@ -202,11 +204,39 @@ func TestBackupAndRestoreRepairADamagedSegmentInTheirTarget(t *testing.T) {
 	cluster.createBackup()
 	isBackupRepaired := damageFirstSegment(t, filepath.Join(cluster.workDirectory, "repository"))
 	cluster.createBackup()
+	if !isBackupRepaired() {
+		t.Error("the repository's first segment is damaged after a second backup, expected a repair")
+	}
 	cluster.destroyLedger()
 	isLocationRepaired := damageFirstSegment(t, first)
 	testutil.Must(cluster.prepareRestore())
-	if isBackupRepaired() && isLocationRepaired() {
-		t.Fatal("both segments are repaired: the bug is fixed, so make this the expected result and delete the known issue")
+	if !isLocationRepaired() {
+		t.Errorf("the first segment in %s is damaged after the restore's preparation, expected a repair", first)
 	}
-	t.Skip("expected failure: the command succeeds, and leaves the segment damaged")
+}
+
+// No scrub runs in this test, because the first one waits for the default snapshot interval.
+func TestStatusReportsALossThatAReadFindsUntilACopyReturns(t *testing.T) {
+	t.Parallel()
+	first, second := t.TempDir(), t.TempDir()
+	cluster := startWithDroppedHistory(t, first, second)
+	path := testutil.Must(filepath.Glob(filepath.Join(first, "history-*", "decision-0.segment.000000000000.*")))[0]
+	intact := testutil.Must(os.ReadFile(path))
+	testutil.RequireNoError(t, os.Remove(path))
+	isSecondRepaired := damageFirstSegment(t, second)
+	hasLoss := func() bool {
+		return slices.ContainsFunc(cluster.getRecoveredReport().Problems, func(problem string) bool {
+			return strings.Contains(problem, filepath.Base(path))
+		})
+	}
+	testutil.WaitUntil(t, "a problem of the status names the lost segment", func() bool {
+		// The client repeats a read of a lost segment until its context ends.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = cluster.hospital.ListAuditRecords(ctx, &pomonav1.ListAuditRecordsRequest{})
+		return hasLoss()
+	})
+
+	testutil.RequireNoError(t, os.WriteFile(path, intact, 0o600))
+	testutil.WaitUntil(t, "the status has no loss, and the other copy is repaired", func() bool { return !hasLoss() && isSecondRepaired() })
 }

@@ -13,6 +13,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
@@ -86,7 +87,12 @@ func Verify(ctx context.Context, source repository.Repository, index *statev1.Ba
 // placement.
 func (snapshot Snapshot) CheckLayout(ctx context.Context) error {
 	placed, err := snapshot.readPlacement(ctx)
-	if placedCount := len(placed.GetGroups()); placedCount > len(snapshot.Index.Groups) {
+	placedCount := len(placed.GetGroups())
+	if placed.GetIsGrowing() && GetLayout(snapshot.Index).AddedGroupCount == int(placed.Archive.GetAddedGroupCount()) {
+		// The further groups own no name yet.
+		placedCount -= placement.CountDecisionGroups(placed) - GetLayout(snapshot.Index).DecisionGroupCount
+	}
+	if placedCount > len(snapshot.Index.Groups) {
 		return fmt.Errorf("the backup %w: it has %d of the ledger's %d groups, because ledger.shard_count or "+
 			"ledger.decision_group_count in the configuration of 'backup create' is not the cluster's",
 			repository.ErrCorrupt, len(snapshot.Index.Groups), placedCount)

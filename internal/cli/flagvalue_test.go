@@ -6,12 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/pomona-consortium/pomona/internal/cli/common"
 )
 
 func TestEveryFlagRefusesValuesThatWouldBeDropped(t *testing.T) {
 	root := NewCommandTree()
-	enableStrictFlags(root)
-	visitCommands(root, func(command *cobra.Command) {
+	common.EnableStrictFlags(root)
+	common.VisitCommands(root, func(command *cobra.Command) {
 		command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 			name, valueType := command.CommandPath()+" --"+flag.Name, flag.Value.Type()
 			for _, text := range []string{"", " ", "--json"} {
@@ -49,7 +51,7 @@ func TestStrictFlagsKeepHelpText(t *testing.T) {
 		return text.String()
 	}
 	root := NewCommandTree()
-	enableStrictFlags(root)
+	common.EnableStrictFlags(root)
 	if text, expected := formatHelp(root), formatHelp(NewCommandTree()); text != expected {
 		t.Errorf("help is %q, expected %q", text, expected)
 	}

@@ -19,7 +19,8 @@ func TestDebitAndCreditBalances(t *testing.T) {
 				balances, expected := slices.Clone(initial), slices.Clone(initial)
 				bitmap, expectedBitmap := make([]byte, length/64*8+16), make([]byte, length/64*8+16)
 				for index := range length {
-					bit := byte(random.IntN(2)) << (index % 8)
+					// Every second word has all bits.
+					bit := byte(random.IntN(2)|index/64%2) << (index % 8)
 					bitmap[index/8] |= bit
 					if cost := costs[policyIDs[index]]; bit != 0 && cost > 0 && cost <= initial[index] {
 						expected[index] -= cost
@@ -41,8 +42,14 @@ func TestManyCreditsChangeOnlySelectedBalances(t *testing.T) {
 		random := newRandom()
 		for _, length := range listLengths() {
 			balances, policyIDs := drawSlice(length, random.Uint64), drawSlice(length, func() uint8 { return uint8(85 * random.IntN(4)) })
+			// Every second group has one policy.
+			for index := range policyIDs {
+				if index/64%2 == 1 {
+					policyIDs[index] = policyIDs[index/64*64]
+				}
+			}
 			expected, selected := slices.Clone(balances), make([]byte, length/64*8+16)
-			credits := drawSlice(2*maxCreditsPerPass+1, func() Credit {
+			credits := drawSlice(2*creditsPerPass+3, func() Credit {
 				return Credit{drawSlice(len(selected), func() byte { return byte(random.Uint32()) }), (*CostTable)(drawSlice(256, random.Uint64))}
 			})
 			for index := range length {
@@ -61,11 +68,13 @@ func TestManyCreditsChangeOnlySelectedBalances(t *testing.T) {
 func BenchmarkBalances(b *testing.B) {
 	random := newRandom()
 	balances, policyIDs := slices.Repeat([]uint64{1 << 60}, 1<<16), make([]uint8, 1<<16)
-	bitmap := drawSlice(1<<13, func() byte { return byte(random.Uint32() & random.Uint32()) })
+	credits := drawSlice(32, func() Credit {
+		return Credit{drawSlice(1<<13, func() byte { return byte(random.Uint32() & random.Uint32()) }), &CostTable{1}}
+	})
+	selected := slices.Repeat([]byte{0xff}, 1<<13)
 	runWithEachSet(b, func(b *testing.B) {
-		credits := slices.Repeat([]Credit{{bitmap, &CostTable{1}}}, 32)
 		for b.Loop() {
-			CreditBalances(balances, policyIDs, bitmap, credits...)
+			CreditBalances(balances, policyIDs, selected, credits...)
 		}
 	})
 }

@@ -20,7 +20,7 @@ type instructionSet int
 
 const (
 	portable instructionSet = iota
-	// avx2VAES accelerates all but DequantizeValues, DecodeGapPrefix and the passes over balances.
+	// avx2VAES accelerates all but DequantizeValues and the passes over balances.
 	avx2VAES
 	// avx512VAES accelerates every function.
 	avx512VAES

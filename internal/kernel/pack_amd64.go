@@ -15,6 +15,20 @@ var packIndexes, unpackIndexes = func() (pack, unpack [wordSize][64]byte) {
 	return pack, unpack
 }()
 
+// packShuffles and unpackShuffles are the same for each half of 8 words, whose packed form starts its own lane. An index of
+// -1 selects zero.
+var packShuffles, unpackShuffles = func() (pack, unpack [wordSize][32]int8) {
+	for byteWidth := 2; byteWidth < wordSize; byteWidth++ {
+		for index := range 32 {
+			pack[byteWidth][index], unpack[byteWidth][index] = int8(packIndexes[byteWidth][index%16]%16), -1
+			if index%wordSize >= wordSize-byteWidth {
+				unpack[byteWidth][index] = int8(unpackIndexes[byteWidth][index%16])
+			}
+		}
+	}
+	return pack, unpack
+}()
+
 func roundWordsSIMD(words, errors []uint32, droppedBitCount int) int {
 	if activeSet == portable {
 		return 0
@@ -40,7 +54,7 @@ func roundWordsAVX2(words, errors [][8]uint32, unit uint32) {
 
 // countPackedGroups returns the number of groups of 16 coordinates from whose start packed has 64 bytes.
 func countPackedGroups(packed []byte, byteWidth int) int {
-	if activeSet < avx512VAES || len(packed) < 64 {
+	if activeSet == portable || len(packed) < 64 {
 		return 0
 	}
 	return (len(packed)-64)/(16*byteWidth) + 1
@@ -48,11 +62,28 @@ func countPackedGroups(packed []byte, byteWidth int) int {
 
 func packWordsSIMD(packed []byte, words []uint32, byteWidth int) int {
 	groupCount := countPackedGroups(packed, byteWidth)
-	if groupCount > 0 {
+	switch {
+	case groupCount == 0:
+		return 0
+	case activeSet == avx512VAES:
 		packWordsAVX512(packed, viewArrays[[16]uint32](words)[:groupCount], byteWidth)
-		archsimd.ClearAVXUpperBits()
+	default:
+		packWordsAVX2(packed, viewArrays[[8]uint32](words)[:2*groupCount], byteWidth)
 	}
+	archsimd.ClearAVXUpperBits()
 	return 16 * groupCount
+}
+
+// packWordsAVX2 is packWordsAVX512 with a store of 16 bytes for every 4 words.
+//
+//go:noinline
+func packWordsAVX2(packed []byte, groups [][8]uint32, byteWidth int) {
+	shuffle := archsimd.LoadInt8x32(&packShuffles[byteWidth])
+	for index := range groups {
+		lanes := archsimd.LoadUint32x8(&groups[index]).AsUint8x32().PermuteOrZeroGrouped(shuffle)
+		lanes.GetLo().StoreSlice(packed[8*index*byteWidth:])
+		lanes.GetHi().StoreSlice(packed[(8*index+4)*byteWidth:])
+	}
 }
 
 // packWordsAVX512 stores 64 bytes for each group, whose end the next store replaces. If packed overlaps the
@@ -68,11 +99,26 @@ func packWordsAVX512(packed []byte, groups [][16]uint32, byteWidth int) {
 
 func unpackWordsSIMD(words []uint32, packed []byte, byteWidth int) int {
 	groupCount := countPackedGroups(packed, byteWidth)
-	if groupCount > 0 {
+	switch {
+	case groupCount == 0:
+		return 0
+	case activeSet == avx512VAES:
 		unpackWordsAVX512(viewArrays[[16]uint32](words)[:groupCount], packed, byteWidth, ^uint32(0)<<(8*(wordSize-byteWidth)))
-		archsimd.ClearAVXUpperBits()
+	default:
+		unpackWordsAVX2(viewArrays[[8]uint32](words)[:2*groupCount], packed, byteWidth)
 	}
+	archsimd.ClearAVXUpperBits()
 	return 16 * groupCount
+}
+
+//go:noinline
+func unpackWordsAVX2(groups [][8]uint32, packed []byte, byteWidth int) {
+	shuffle := archsimd.LoadInt8x32(&unpackShuffles[byteWidth])
+	var zero archsimd.Uint8x32
+	for index := range groups {
+		low, high := archsimd.LoadUint8x16Slice(packed[8*index*byteWidth:]), archsimd.LoadUint8x16Slice(packed[(8*index+4)*byteWidth:])
+		zero.SetLo(low).SetHi(high).PermuteOrZeroGrouped(shuffle).AsUint32x8().Store(&groups[index])
+	}
 }
 
 //go:noinline

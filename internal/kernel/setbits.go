@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// setBitsPadding is the number of positions that an implementation may write past the last valid one.
-const setBitsPadding = 32
+// setBitsPadding is the number of positions past the last valid one that an implementation may address.
+const setBitsPadding = 256 + 8
 
 // AppendSetBits appends the positions of the bitCount set bits of bitmap, which consists of at most 1,024
 // little-endian 64-bit words. It writes several positions at a time, valid or not, because a loop over single

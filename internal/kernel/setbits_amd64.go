@@ -10,12 +10,76 @@ import (
 
 // listSetBitsSIMD handles the whole bitmap or none of it.
 func listSetBitsSIMD(positions []uint16, bitmap []byte) (isDone bool) {
-	if activeSet != avx512VAES || !archsimd.X86.AVX512VBMI2() {
+	switch {
+	case activeSet == portable:
 		return false
+	case activeSet == avx512VAES && archsimd.X86.AVX512VBMI2():
+		listSetBitsAVX512(positions, viewArrays[[8]byte](bitmap))
+	case len(positions)-setBitsPadding < len(bitmap):
+		listSparseBits(positions, viewArrays[[8]byte](bitmap))
+	default:
+		listSetBitsAVX2(positions, viewArrays[[8]byte](bitmap))
 	}
-	listSetBitsAVX512(positions, viewArrays[[8]byte](bitmap))
 	archsimd.ClearAVXUpperBits()
 	return true
+}
+
+// setBitsByByte has the numbers of each byte's set bits, followed by zeros. setBitCounts has how many those are.
+var setBitsByByte, setBitCounts = func() (numbers [256][8]uint16, counts [256]uint8) {
+	for value := range numbers {
+		for remaining := uint8(value); remaining != 0; remaining &= remaining - 1 {
+			numbers[value][counts[value]] = uint16(bits.TrailingZeros8(remaining))
+			counts[value]++
+		}
+	}
+	return numbers, counts
+}()
+
+// listSparseBits is the portable loop, but counts the bits below the lowest. On many CPUs without AVX-512, that is several
+// times as fast as BSF, to which the compiler translates bits.TrailingZeros64.
+//
+//go:noinline
+func listSparseBits(positions []uint16, words [][8]byte) {
+	end := 0
+	for index := range words {
+		word, first, next := binary.LittleEndian.Uint64(words[index][:]), uint16(64*index), end
+		takeLowest := func() uint16 {
+			lowerBits := word - 1
+			position := first + uint16(bits.OnesCount64(lowerBits&^word))
+			word &= lowerBits
+			return position
+		}
+		// Few words of a round's delta have more than six bits, so the loop's end is rarely mispredicted.
+		for end += bits.OnesCount64(word); next < end; next += 6 {
+			group := (*[6]uint16)(positions[next : next+6])
+			group[0], group[1], group[2], group[3], group[4], group[5] = takeLowest(), takeLowest(), takeLowest(), takeLowest(), takeLowest(), takeLowest()
+		}
+	}
+}
+
+// listSetBitsAVX2 looks up each byte. It is for bitmaps with at least one set bit a byte.
+//
+//go:noinline
+func listSetBitsAVX2(positions []uint16, words [][8]byte) {
+	first, step, end := archsimd.BroadcastUint16x8(0), archsimd.BroadcastUint16x8(8), 0
+	for index := range words {
+		word := &words[index]
+		// A count of type uint8 needs no bounds check in this window.
+		window, count := (*[setBitsPadding]uint16)(positions[end:]), uint8(0)
+		listByte := func(value byte) {
+			archsimd.LoadUint16x8(&setBitsByByte[value]).Add(first).Store((*[8]uint16)(window[int(count) : int(count)+8]))
+			first, count = first.Add(step), count+setBitCounts[value]
+		}
+		listByte(word[0])
+		listByte(word[1])
+		listByte(word[2])
+		listByte(word[3])
+		listByte(word[4])
+		listByte(word[5])
+		listByte(word[6])
+		listByte(word[7])
+		end += int(count)
+	}
 }
 
 var bitNumbers = func() (numbers [64]uint8) {

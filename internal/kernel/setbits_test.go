@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 )
 
@@ -9,7 +10,7 @@ func TestAppendSetBits(t *testing.T) {
 	runWithEachSet(t, func(t *testing.T) {
 		random := newRandom()
 		for _, wordCount := range []int{0, 1, 3, 1024} {
-			for _, fraction := range []float64{0, 0.02, 0.5, 1} {
+			for _, fraction := range []float64{0, 0.02, 0.1, 0.5, 1} {
 				bitmap, expected := make([]byte, 8*wordCount), []uint16{7}
 				for position := range 64 * wordCount {
 					if random.Float64() < fraction {
@@ -23,4 +24,28 @@ func TestAppendSetBits(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkAppendSetBits has the density of a round's delta, and that of an Elias-Fano vector.
+func BenchmarkAppendSetBits(b *testing.B) {
+	random := newRandom()
+	for _, size := range []int{8192, 1024} {
+		const bitCount = 3500
+		// The branch predictor would learn a single bitmap.
+		bitmaps := drawSlice(64, func() []byte {
+			bitmap := make([]byte, size)
+			for _, position := range random.Perm(8 * size)[:bitCount] {
+				bitmap[position/8] |= 1 << (position % 8)
+			}
+			return bitmap
+		})
+		var positions []uint16
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			runWithEachSet(b, func(b *testing.B) {
+				for index := 0; b.Loop(); index++ {
+					positions = AppendSetBits(positions[:0], bitmaps[index%len(bitmaps)], bitCount)
+				}
+			})
+		})
+	}
 }

@@ -28,3 +28,5 @@ func packWordsSIMD([]byte, []uint32, int) int                                { r
 func unpackWordsSIMD([]uint32, []byte, int) int                              { return 0 }
 func addPackedSIMD(_, _ []byte, _ int) int                                   { return 0 }
 func addPackedLevelsSIMD(*FloatBlock, []byte, int, float32) int              { return 0 }
+func narrowGroupsSIMD(_, _ []byte, _ int) int                                { return 0 }
+func addNarrowSIMD(_, _ []byte, _ int) int                                   { return 0 }

@@ -45,7 +45,7 @@ func TestOutageOfTheArchiveFinishesAReservedRoundAndOpensNone(t *testing.T) {
 		t.Errorf("the archived model has %d bytes of weights and the state %q, expected the release's", len(model.Weights), model.OptimizerState)
 	}
 	var log []byte
-	groupID := uint32(sharding.Layout{DecisionGroupCount: smallTopology.DecisionGroupCount}.GetDecisionGroup("study"))
+	groupID := uint32(sharding.Layout{DecisionGroupCount: smallTopology.DecisionGroupCount}.HashName("study"))
 	snapshotIndex := testutil.Must(source.ListSnapshots(f.ctx))[groupID][0].Index
 	testutil.Must(source.ReplayLog(f.ctx, map[uint32]uint64{groupID: snapshotIndex}, func(_ uint32, entry archive.Entry) error {
 		log = append(log, bytes.Join(entry.Commands, nil)...)

@@ -81,8 +81,10 @@ func TestHospitalReachesOnlyItsOwnPatients(t *testing.T) {
 	checkEqual(t, "resolution", resolved,
 		&pomonav1.ResolvePatientsResponse{PatientIndexes: []uint32{0, f.indexes[0]}, UnknownPositions: []uint32{0}})
 	enrollment := testutil.Must(f.aggregator.GetEnrollment(f.ctx,
-		&pomonav1.GetEnrollmentRequest{Shard: patient.GetShard(f.indexes[0]), Hospital: "hospital-1"}))
+		&pomonav1.GetEnrollmentRequest{Shard: patient.GetShard(f.indexes[0]), Hospital: "hospital-1",
+			FurtherHospitals: []*pomonav1.KnownEnrollment{{Hospital: "hospital-2"}, {Hospital: "hospital-1"}}}))
 	checkEqual(t, "membership", testutil.Must(patient.DecodeSet(enrollment.PatientSet)).Contains(f.indexes[0]), true)
+	checkEqual(t, "further_patient_sets", enrollment.FurtherPatientSets, [][]byte{{}, enrollment.PatientSet})
 
 	// Keys are scoped to the hospital.
 	testutil.Must(other.ReserveBudget(f.ctx, newReserveRequest("key", selectIndexes(f.indexes[0]))))

@@ -76,3 +76,32 @@ func TestThirdVersionAggregatorGetsNoStudyWithAnEvaluationSum(t *testing.T) {
 	expectStudies(unmarked, &pomonav1.RenewLeaseRequest{Incarnation: 1}, "evaluating", "plain")
 	expectStudies(old, &pomonav1.RenewLeaseRequest{Incarnation: 1}, "plain")
 }
+
+// Version 3 refuses these fields, so it can neither run such a study nor join it.
+func TestThirdVersionGetsNoStatisticsStudy(t *testing.T) {
+	t.Parallel()
+	topology := smallTopology
+	topology.DecisionGroupCount = 1
+	f := startFixture(t, topology)
+	described := newStudyRequest("described", 4)
+	described.Spec.Description = "A purpose"
+	counts := &pomonav1.CreateStudyRequest{Spec: &pomonav1.StudySpec{
+		Name: "counts", ClientCount: 4, NoiseMultiplier: 100, MaxCohortSize: 1000, Data: &pomonav1.DataSpec{Table: "visits"},
+		Statistics: []*pomonav1.Statistic{{Function: pomonav1.StatisticFunction_STATISTIC_FUNCTION_COUNT}},
+	}}
+	for _, request := range []*pomonav1.CreateStudyRequest{described, counts} {
+		if spec := testutil.Must(studyspec.Parse(testutil.Must(f.researcher.CreateStudy(f.ctx, request)).Study.Spec)); spec.FormatVersion != 2 {
+			t.Errorf("study %s has format_version %d, expected 2", spec.Name, spec.FormatVersion)
+		}
+	}
+	old := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "aggregator/old", clusterversion.Third))
+	if leased := testutil.Must(old.RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1})).Studies; len(leased) > 0 {
+		t.Errorf("an aggregator of version 3 gets %v, expected no study", leased)
+	}
+	old = pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "researcher/other", clusterversion.Third))
+	for _, study := range testutil.Must(old.ListStudies(f.ctx, &pomonav1.ListStudiesRequest{})).Studies {
+		if spec := testutil.Must(studyspec.Parse(study.Spec)); spec.FormatVersion != 0 || !strings.Contains(study.StateReason, "upgrade") {
+			t.Errorf("version 3 lists %v with state_reason %q, expected format_version 1 and a request to upgrade", spec, study.StateReason)
+		}
+	}
+}

@@ -235,6 +235,12 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 				// Version 2 also counted the duplicates of merges.
 				shard.Statistics.PatientCount -= duplicateCount
 			}
+			if shard, found := expected.(*statev1.ShardResult); found && shard.EnrolledPatients != nil {
+				// Earlier releases sent the same members without run containers.
+				enrolled := testutil.Must(patient.DecodeSet(shard.EnrolledPatients.PatientSet))
+				enrolled.RunOptimize()
+				shard.EnrolledPatients.PatientSet = patient.EncodeSet(enrolled)
+			}
 			checkEqual(t, path+": "+golden.name, golden.result, expected)
 			results[golden.name] = golden.result
 		}

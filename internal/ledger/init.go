@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/manifestexchange"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/replication"
 )
@@ -59,6 +60,8 @@ func ImportReplicas(configuration *config.Config, restored *RestoredState) (err 
 	initial := newInitialPlacement(configuration.Ledger)
 	if restored != nil {
 		initial.LedgerId, initial.RequiresNaming = restored.LedgerID, restored.RequiresNaming
+		initial.Archive.AddedGroupCount = uint32(restored.AddedGroupCount)
+		initial.Groups = append(initial.Groups, placement.PlaceAddedGroups(initial, configuration.Ledger.DecisionGroupCount+restored.AddedGroupCount)...)
 		if restored.MaxUnarchivedBillionths != nil {
 			initial.Archive.MaxUnarchivedBillionths = *restored.MaxUnarchivedBillionths
 		}

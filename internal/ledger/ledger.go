@@ -96,16 +96,24 @@ func Run(ctx context.Context, configuration *config.Config) error {
 
 // RunWithLogger is [Run] for a process that has several nodes.
 func RunWithLogger(ctx context.Context, configuration *config.Config, logger *slog.Logger) error {
-	return RunWithClock(ctx, configuration, logger, time.Now)
+	return RunWithTiming(ctx, configuration, logger, Timing{ReadClock: time.Now})
 }
 
-// RunWithClock is [RunWithLogger] with readClock as the time source of the decision groups' logical clocks.
-func RunWithClock(ctx context.Context, configuration *config.Config, logger *slog.Logger, readClock func() time.Time) error {
-	return runNode(ctx, configuration, logger, admission.NewController(), readClock)
+// Timing lets a test make a node independent of its machine's speed.
+type Timing struct {
+	// ReadClock is the time source of the decision groups' logical clocks.
+	ReadClock func() time.Time
+	// GetExtraStopTimeout is nil, or returns what is added to a clean stop's wait for its witnesses.
+	GetExtraStopTimeout func() time.Duration
+}
+
+// RunWithTiming is [RunWithLogger] with timing.
+func RunWithTiming(ctx context.Context, configuration *config.Config, logger *slog.Logger, timing Timing) error {
+	return runNode(ctx, configuration, logger, admission.NewController(), timing)
 }
 
 func runNode(
-	ctx context.Context, configuration *config.Config, logger *slog.Logger, controller *admission.Controller, readClock func() time.Time,
+	ctx context.Context, configuration *config.Config, logger *slog.Logger, controller *admission.Controller, timing Timing,
 ) (err error) {
 	if err := configuration.CheckRole(identity.RoleLedger); err != nil {
 		return err
@@ -126,7 +134,7 @@ func runNode(
 		return fmt.Errorf("data_directory %s is at cluster version %d, and this binary has version %d: start a newer release",
 			configuration.Server.DataDirectory, version, clusterversion.Current)
 	}
-	host, err := openHost(configuration, dialer, placements, logger)
+	host, err := openHost(configuration, dialer, placements, controller, logger)
 	if errors.Is(err, replication.ErrCorrupt) {
 		return describeStorageFailure(configuration, err)
 	} else if err != nil {
@@ -175,7 +183,7 @@ func runNode(
 		Archiver:   archives,
 		Dialer:     dialer,
 		NodeID:     configuration.Ledger.NodeID,
-		Layout:     getLayout(configuration.Ledger),
+		Layout:     configuration.Ledger.GetLayout(),
 		RestoreID:  configuration.Ledger.RestoreID,
 		Placements: placements,
 		Callers:    callers,
@@ -194,7 +202,7 @@ func runNode(
 		Logger:     logger,
 		Stopping:   ctx.Done(),
 		CheckPeer:  guard.CheckPeer,
-		ReadClock:  readClock,
+		ReadClock:  timing.ReadClock,
 
 		ReplacementDelay: configuration.Ledger.GetReplacementDelay(),
 	}
@@ -251,7 +259,7 @@ func runNode(
 	select {
 	case err := <-serveResult:
 		host.ResignLeaderships(handoverTimeout)
-		announceStop(host, placements)
+		announceStop(host, placements, timing)
 		return err
 	case err := <-guard.GetFatalErrors():
 		server.Close()
@@ -268,9 +276,13 @@ func runNode(
 	}
 }
 
-func announceStop(host *replication.Host, placements *placementcache.Cache) {
+func announceStop(host *replication.Host, placements *placementcache.Cache, timing Timing) {
+	timeout := announcementTimeout
+	if timing.GetExtraStopTimeout != nil {
+		timeout += timing.GetExtraStopTimeout()
+	}
 	if placements.GetClusterVersion() >= clusterversion.Third {
-		host.AnnounceStop(announcementTimeout)
+		host.AnnounceStop(timeout)
 	}
 }
 
@@ -323,7 +335,8 @@ func getStorageConfig(configuration *config.Config) replication.StorageConfig {
 }
 
 func openHost(
-	configuration *config.Config, dialer *transport.Dialer, placements *placementcache.Cache, logger *slog.Logger,
+	configuration *config.Config, dialer *transport.Dialer, placements *placementcache.Cache, controller *admission.Controller,
+	logger *slog.Logger,
 ) (*replication.Host, error) {
 	return replication.Open(replication.Config{
 		StorageConfig: getStorageConfig(configuration),
@@ -351,6 +364,8 @@ func openHost(
 		AddHeaders:        placements.SetLedgerHeader,
 		Logger:            logger,
 		GetClusterVersion: placements.GetClusterVersion,
+		HasRefusedSince:   func(startTime time.Time) bool { return len(controller.ListShedWorkSince(startTime)) > 0 },
+		IsQuorumDistant:   controller.IsQuorumDistant,
 		SameBootDirectory: configuration.Ledger.SameBootDirectory,
 	})
 }

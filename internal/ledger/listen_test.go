@@ -14,7 +14,7 @@ func TestFailedListenKeepsTheNoticeOfACleanStop(t *testing.T) {
 	f := startFixture(t, smallTopology)
 	f.StopNodes(3)
 	f.chargeTokens("before", 1, f.tokens[0])
-	f.StopNodes(1)
+	f.StopWithWitnesses(1)
 	occupant := testutil.Must(net.Listen("tcp", f.Configs[0].Server.ListenAddress))
 	for range 20 {
 		testutil.RequireErrorText(t, ledger.RunWithLogger(t.Context(), f.Configs[0], slog.New(slog.DiscardHandler)), "address already in use")
@@ -31,10 +31,10 @@ func TestStopDuringTheStartKeepsTheNoticeOfACleanStop(t *testing.T) {
 	f := startFixture(t, smallTopology)
 	f.StopNodes(3)
 	f.chargeTokens("before", 1, f.tokens[0])
-	f.StopNodes(1)
+	f.StopWithWitnesses(1)
 	for range 20 {
 		f.StartNodes(1)
-		f.StopNodes(1)
+		f.StopWithWitnesses(1)
 	}
 	f.StartNodes(1)
 	f.WaitForLeaders()

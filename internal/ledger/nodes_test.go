@@ -109,7 +109,7 @@ func TestMajorityResumesAfterCleanRestartsWhileANodeIsDown(t *testing.T) {
 	f.StopNodes(3)
 	for nodeID := uint64(1); nodeID <= 2; nodeID++ {
 		f.chargeTokens(fmt.Sprint("key-", nodeID), 1, f.tokens[0])
-		f.StopNodes(nodeID)
+		f.StopWithWitnesses(nodeID)
 		f.StartNodes(nodeID)
 		f.WaitForLeaders()
 	}

@@ -25,7 +25,7 @@ func TestShedRoundReachesItsResearcherAndTheStatus(t *testing.T) {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		if err := ledger.RunNode(f.ctx, f.Configs[0], slog.New(slog.DiscardHandler), controller, f.Clock.ReadTime); err != nil {
+		if err := ledger.RunNode(f.ctx, f.Configs[0], slog.New(slog.DiscardHandler), controller, ledger.Timing{ReadClock: f.Clock.ReadTime}); err != nil {
 			t.Error(err)
 		}
 	})

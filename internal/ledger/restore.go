@@ -24,7 +24,9 @@ type RestoredState struct {
 	RequiresNaming bool
 	// MaxUnarchivedBillionths is the lost ledger's setting, or nil if it had none.
 	MaxUnarchivedBillionths *uint64
-	ImportGroup             ImportGroupFunc
+	// AddedGroupCount is how many decision groups the lost ledger had beside those of the configuration.
+	AddedGroupCount int
+	ImportGroup     ImportGroupFunc
 }
 
 // ImportGroupFunc passes a group's initial key space to writePairs. It is called concurrently for several groups.
@@ -41,6 +43,11 @@ func (importGroup ImportGroupFunc) bindGroups(votersByGroup map[uint32][]uint64)
 		}
 		return imports.Wait()
 	}
+}
+
+// GetKnownLayout returns the layout in the placement that the configured node has cached, which may be stale. The node may be running.
+func GetKnownLayout(configuration *config.Config) sharding.Layout {
+	return openPlacementCache(configuration, slog.Default()).GetLayout()
 }
 
 // ListKnownNodes returns the nodes that are not removed, from the placement that the configured node has cached, or

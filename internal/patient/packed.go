@@ -222,6 +222,13 @@ func (set PackedSet) getShard(position int) uint32 {
 }
 
 func (set PackedSet) findContainer(index Index) (position int, found bool) {
+	// A large set of one shard has consecutive keys, and a search would miss the cache several times.
+	if len(set.containers) > 0 {
+		position = int(uint16(index>>keyShift) - set.containers[0].key)
+		if position < len(set.containers) && set.containers[position].key == uint16(index>>keyShift) {
+			return position, true
+		}
+	}
 	return slices.BinarySearchFunc(set.containers, int(index>>keyShift), func(part container, key int) int { return int(part.key) - key })
 }
 
@@ -235,6 +242,14 @@ func (set PackedSet) SelectBlock(index Index) PackedSet {
 
 // Contains reports whether index is a member.
 func (set PackedSet) Contains(index Index) bool {
+	// This case is first and short, so that the cache misses of successive calls overlap. See findContainer.
+	if key := uint16(index >> keyShift); len(set.containers) > 0 {
+		if position := int(key - set.containers[0].key); position < len(set.containers) {
+			if part := &set.containers[position]; part.key == key && part.isBitmap() {
+				return set.encoded[part.start+index%BlockSlotCount/8]>>(index%8)&1 == 1
+			}
+		}
+	}
 	position, found := set.findContainer(index)
 	if !found {
 		return false
@@ -360,9 +375,12 @@ func EncodeUnion(sets ...PackedSet) []byte {
 }
 
 // Unpack returns a copy that can be modified.
-func (set PackedSet) Unpack() *Set {
+func (set PackedSet) Unpack() *Set { return UnpackUnion(set) }
+
+// UnpackUnion returns the set of [EncodeUnion].
+func UnpackUnion(sets ...PackedSet) *Set {
 	unpacked := NewSet()
-	if encoded := set.Encode(); encoded != nil {
+	if encoded := EncodeUnion(sets...); encoded != nil {
 		if _, err := unpacked.FromBuffer(encoded); err != nil {
 			panic(fmt.Sprintf("decode a validated patient set: %v", err))
 		}

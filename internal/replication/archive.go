@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/pomona-consortium/pomona/internal/replication/replica"
@@ -45,23 +46,43 @@ func (host *Host) ReadAppliedPosition(ctx context.Context, groupID uint32) (inde
 	return position.Index, position.Term, err
 }
 
-// ReadLog passes to visit the commands of each applied entry after afterIndex, in order, until visit returns false. visit
-// must not block or modify them. If the log has dropped an entry that visit needs, isDropped is set.
-func (host *Host) ReadLog(
-	ctx context.Context, groupID uint32, afterIndex uint64, visit func(commands [][]byte) bool,
-) (appliedIndex uint64, isDropped bool, err error) {
-	const readBytes = 4 << 20
+// LogRead is a read of a group's applied entries that [Host.StartLogRead] has started.
+type LogRead struct {
+	groupID    uint32
+	afterIndex uint64
+	// runner is nil if the host has no running replica of the group.
+	runner  *runner
+	readers chan replica.LogReader
+}
+
+// StartLogRead starts a read of the entries after afterIndex, and does not wait for the replicas' thread. Start the reads
+// of all groups before finishing any: they then share one pass of that thread, which takes milliseconds on a busy node.
+func (host *Host) StartLogRead(ctx context.Context, groupID uint32, afterIndex uint64) LogRead {
+	read := LogRead{groupID: groupID, afterIndex: afterIndex, readers: make(chan replica.LogReader, 1)}
 	runner, err := host.getRunner(groupID)
-	if err != nil {
-		return 0, false, err
+	if err == nil && runner.post(ctx.Done(), func() { read.readers <- runner.core.OpenLogReader(afterIndex) }) {
+		read.runner = runner
 	}
-	reader, _, err := callCore(ctx, host, groupID, func(core *replica.Replica, done func(replica.LogReader)) {
-		done(core.OpenLogReader(afterIndex))
-	})
-	if err != nil {
-		return 0, false, err
+	return read
+}
+
+// VisitEntries passes to visit the commands of each entry, in order, until visit returns false. visit must not block or
+// modify them. If the log has dropped an entry that visit needs, isDropped is set. It may be called at most once.
+func (read LogRead) VisitEntries(ctx context.Context, visit func(commands [][]byte) bool) (appliedIndex uint64, isDropped bool, err error) {
+	const readBytes = 4 << 20
+	if read.runner == nil {
+		return 0, false, cmp.Or(ctx.Err(), newNoReplicaError(read.groupID))
 	}
-	err = runner.runReader(func() {
+	var reader replica.LogReader
+	select {
+	case reader = <-read.readers:
+	case <-ctx.Done():
+		return 0, false, ctx.Err()
+	case <-read.runner.stopped:
+		return 0, false, newNoReplicaError(read.groupID)
+	}
+	afterIndex := read.afterIndex
+	err = read.runner.runReader(func() {
 		for afterIndex < reader.AppliedIndex && !isDropped {
 			commandsByEntry := reader.ReadCommands(afterIndex, readBytes)
 			for _, commands := range commandsByEntry {

@@ -16,7 +16,7 @@ func (cluster *testCluster) countLoggedCommands() (commandCount int, isDropped b
 		}
 		mark, _, _ := leader.GetArchiveState(testGroup)
 		commandCount = 0
-		_, isDropped, err = leader.ReadLog(ctx, testGroup, mark.Index, func(commands [][]byte) bool {
+		_, isDropped, err = leader.StartLogRead(ctx, testGroup, mark.Index).VisitEntries(ctx, func(commands [][]byte) bool {
 			commandCount += len(commands)
 			return true
 		})
@@ -29,16 +29,21 @@ func TestEveryReplicaKeepsTheEntriesAfterTheArchiveMarkWithinABound(t *testing.T
 	t.Parallel()
 	cluster := startCluster(t, 3, smallLimits)
 	cluster.writeKeys(0, 20)
+	var proposedIndex uint64
 	cluster.waitUntil("a mark covers the log", func() bool {
 		_, leader := cluster.findLeader(testGroup)
 		if leader == nil {
 			return false
 		}
-		if mark, _, _ := leader.GetArchiveState(testGroup); mark.Index > 0 && mark.CoveredIndex == leader.GetAppliedIndex(testGroup) {
-			return true
+		mark, _, _ := leader.GetArchiveState(testGroup)
+		appliedIndex := leader.GetAppliedIndex(testGroup)
+		isCovered := mark.Index > 0 && mark.CoveredIndex >= appliedIndex
+		// A second mark in flight would follow the first, which would then not be the last entry.
+		if !isCovered && appliedIndex > proposedIndex {
+			proposedIndex = appliedIndex
+			leader.StartArchiveMark(testGroup, appliedIndex)
 		}
-		leader.StartArchiveMark(testGroup, leader.GetAppliedIndex(testGroup))
-		return false
+		return isCovered
 	})
 
 	// These are 8 times the checkpoint limit. Without a mark, the log keeps 2 times.

@@ -40,11 +40,15 @@ type Host struct {
 	retentionTotal                 replica.RetentionTotal
 	closed                         chan struct{}
 	goroutines                     sync.WaitGroup
+	// transferReads has an element for each read in progress.
+	transferReads chan struct{}
 	// bootPathPrefix is empty unless the host has a SameBootDirectory.
 	bootPathPrefix string
 	// excusedPeers is a set of node IDs.
 	excusedPeers   sync.Map
 	handleDatagram atomic.Pointer[func(senderID uint64, payload []byte)]
+
+	steal stealMeter
 
 	// lifecycleMutex is held while a replica starts, stops or is deleted, and
 	// while the host closes. Only its holder changes runners, under runnersMutex.
@@ -83,6 +87,7 @@ func Open(config Config) (*Host, error) {
 		closed:    make(chan struct{}),
 		runners:   map[uint32]*runner{},
 
+		transferReads:  make(chan struct{}, maxTransferReadCount),
 		bootPathPrefix: bootPathPrefix,
 	}
 	host.network = network.New(network.Config{
@@ -99,6 +104,7 @@ func Open(config Config) (*Host, error) {
 	host.loop = newLoop(host)
 	host.startGoroutine(host.loop.run)
 	host.startGoroutine(host.loop.writeLog)
+	host.repeatUntilClosed(stealInterval, host.steal.measureSteal)
 	host.repeatUntilClosed(spareInterval, directory.engine.PrepareSpare)
 	host.repeatUntilClosed(valuestore.ShrinkInterval, directory.engine.ShrinkValues)
 	return host, nil

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -112,25 +113,31 @@ func TestConcurrentCommandsShareEntries(t *testing.T) {
 	t.Parallel()
 	const commandCount = 500
 	cluster := startCluster(t, 3, replication.Limits{})
-	leaderID := cluster.waitForLeader()
-	firstIndex := cluster.getStatus(leaderID).LastIndex
 	for _, node := range cluster.nodes {
 		node.syncDelay.Store(int64(50 * time.Millisecond))
 	}
-	var writers sync.WaitGroup
-	for index := range commandCount {
-		writers.Go(func() {
-			if _, err := cluster.getHost(leaderID).Propose(
-				t.Context(), testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)),
-			); err != nil {
-				t.Error(err)
+	// A starved leader can be replaced, which fails its pending commands.
+	cluster.waitUntil("one leader has received every command", func() bool {
+		leaderID := cluster.waitForLeader()
+		leader, first := cluster.getHost(leaderID), cluster.getStatus(leaderID)
+		var writers errgroup.Group
+		for index := range commandCount {
+			writers.Go(func() error {
+				_, err := leader.Propose(t.Context(), testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)))
+				return err
+			})
+		}
+		if err := writers.Wait(); err != nil {
+			if cluster.getStatus(cluster.waitForLeader()).Term == first.Term {
+				t.Fatalf("Propose returned %v, although term %d has not ended", err, first.Term)
 			}
-		})
-	}
-	writers.Wait()
-	if entryCount := cluster.getStatus(leaderID).LastIndex - firstIndex; entryCount > commandCount/5 {
-		t.Errorf("%d commands took %d entries", commandCount, entryCount)
-	}
+			return false
+		}
+		if entryCount := cluster.getStatus(leaderID).LastIndex - first.LastIndex; entryCount > commandCount/5 {
+			t.Errorf("%d commands took %d entries", commandCount, entryCount)
+		}
+		return true
+	})
 	cluster.checkKeys(commandCount)
 }
 
@@ -138,7 +145,13 @@ func TestLargeValuesReachEmptyReplica(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, replication.Limits{CheckpointBytes: 1 << 20})
 	for index := range 3 {
-		cluster.propose(strconv.Itoa(index) + "=" + strings.Repeat(strconv.Itoa(index), 2<<20))
+		// On a starved machine, a retry after callLeader's short timeout would only queue another copy behind the first.
+		cluster.callLeader(func(_ context.Context, leader *replication.Host) error {
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			_, err := leader.Propose(ctx, testGroup, []byte(strconv.Itoa(index)+"="+strings.Repeat(strconv.Itoa(index), 2<<20)))
+			return err
+		})
 	}
 	cluster.crash(3)
 	cluster.nodes[3].fileSystem = vfs.NewCrashableMem()
@@ -181,8 +194,15 @@ func TestBlockedGroupDoesNotDelayOthersAndLeadersSpread(t *testing.T) {
 	})
 	for groupID := uint32(1); groupID < 12; groupID++ {
 		// A starved process loses its leaderships for a time, so each group is called once its preferred node leads.
+		maxCommandCount := 1
 		cluster.waitUntil("the preferred leader applies a command", func() bool {
-			_, err := cluster.getHost(getPreferredLeader(groupID)).Propose(t.Context(), groupID, []byte("key=value"))
+			result, err := cluster.getHost(getPreferredLeader(groupID)).Propose(t.Context(), groupID, []byte("key=value"))
+			if errors.Is(err, replication.ErrOutcomeUnknown) {
+				maxCommandCount++
+			}
+			if commandCount, _ := strconv.Atoi(string(result)); err == nil && (commandCount < 1 || commandCount > maxCommandCount) {
+				t.Errorf("group %d returned %q, expected a command count of 1 to %d", groupID, result, maxCommandCount)
+			}
 			return err == nil
 		})
 	}

@@ -2,9 +2,12 @@ package replication
 
 import (
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pomona-consortium/pomona/internal/replication/network"
 )
 
 const (
@@ -12,8 +15,9 @@ const (
 	// The mean load follows a change with the time constant loadTimeConstant.
 	loadTimeConstant = 2 * time.Second
 	// The spread level rises at a mean load of busyLoad, and returns to zero after a delay below quietLoad. Gathering the
-	// leaders of five nodes on one about doubles its load, so the gap between the two prevents a cycle.
-	busyLoad, quietLoad = 0.8, 0.25
+	// leaders of five nodes on one at most doubles its load, so the gap between the two prevents a cycle. A consortium's load
+	// is about 0.25 while the leaders are spread, and must end a spread that an import has caused.
+	busyLoad, quietLoad = 0.8, 0.35
 	maxSpreadLevel      = 2
 	// minLevelDuration gives the leaders time to move, and the mean load time to fall, before the level rises further.
 	minLevelDuration = 8 * time.Second
@@ -21,6 +25,9 @@ const (
 	minGatherDelay, maxGatherDelay = 10 * time.Second, 10 * time.Minute
 	// A node whose commands take saturatedCommandDuration lacks some resource, whatever its cores do.
 	saturatedCommandDuration = 500 * time.Millisecond
+	// So does one that has refused a call within refusalWindow, at a load of minRefusingLoad or more.
+	refusalWindow   = 2 * time.Second
+	minRefusingLoad = 0.25
 )
 
 // spreadController decides how far a node asks its groups' leaders to spread. See [replica.Replica.SetLeaderRankings].
@@ -55,6 +62,30 @@ func (controller *spreadController) addSample(load float64, peerLevel int) {
 	}
 }
 
+// loadSignals describes a node during one loadInterval.
+type loadSignals struct {
+	utilization float64
+	// commandDuration is the longest among the groups that the node leads.
+	commandDuration                       time.Duration
+	isLeader, hasRefused, isQuorumDistant bool
+}
+
+// computeLoad returns the sample for a [spreadController] at level.
+func (signals loadSignals) computeLoad(level int) float64 {
+	switch {
+	case !signals.isLeader:
+		// Spreading takes no work from a node that leads nothing, such as one that replays the log after a restart.
+		return min(signals.utilization, (quietLoad+busyLoad)/2)
+	case signals.isQuorumDistant && level > 0:
+		// The next level puts leaders at other sites, which adds round trips to every call. That relieves only the processor.
+		return signals.utilization
+	case signals.commandDuration >= saturatedCommandDuration, signals.hasRefused && signals.utilization >= minRefusingLoad:
+		// Admission keeps an overloaded node below busyLoad. One that is nearly idle would gain nothing by spreading.
+		return 1
+	}
+	return signals.utilization
+}
+
 // loadMeter holds the totals at the start of an interval. It belongs to the loop.
 type loadMeter struct {
 	startTime   time.Time
@@ -73,15 +104,28 @@ func (loop *loop) tickLoad() {
 	loop.load = loadMeter{startTime: now, cpuDuration: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
 	busyDuration := max((loop.load.cpuDuration-previous.cpuDuration)/time.Duration(runtime.GOMAXPROCS(0)), previous.passDuration)
 	load := min(float64(busyDuration)/float64(now.Sub(previous.startTime)), 1)
+	signals, config := loadSignals{utilization: load}, &loop.host.config
+	signals.hasRefused = config.HasRefusedSince != nil && config.HasRefusedSince(now.Add(-refusalWindow))
+	signals.isQuorumDistant = config.IsQuorumDistant != nil && config.IsQuorumDistant()
 	for _, runner := range loop.runners {
-		if runner.core.GetLeadership().IsLeader && runner.core.GetCommandDuration() >= saturatedCommandDuration {
-			load = 1
+		if runner.core.GetLeadership().IsLeader {
+			signals.isLeader, signals.commandDuration = true, max(signals.commandDuration, runner.core.GetCommandDuration())
 		}
 	}
+	load = signals.computeLoad(loop.spread.level)
 	host, previousLevel := loop.host, loop.spread.level
 	if loop.spread.addSample(load, host.network.GetHighestSpreadLevel()); loop.spread.level != previousLevel {
 		host.config.Logger.Info("the node's load has changed the spread of leaders", "level", loop.spread.level)
 	}
+}
+
+func (loop *loop) getLoad() network.Load {
+	isCatchingUp := slices.ContainsFunc(loop.runners, func(runner *runner) bool { return runner.core.IsCatchingUp() })
+	return network.Load{SpreadLevel: loop.spread.level, IsCatchingUp: isCatchingUp, StealPercent: int(loop.host.steal.percent.Load())}
+}
+
+func (runner *runner) IsNodeCatchingUp(nodeID uint64) bool {
+	return runner.host.network.IsCatchingUp(nodeID)
 }
 
 func (runner *runner) GetSpreadLevel(nodeID uint64) int {

@@ -36,6 +36,15 @@ func TestLoadThatOnlyGatheringCausesChangesTheLevelRarely(t *testing.T) {
 	}
 }
 
+// The loads are those of consortium.json, which takes half as much CPU time again while the leaders are spread.
+func TestLeadersGatherUnderAConsortiumsLoadAfterAnImport(t *testing.T) {
+	var controller spreadController
+	countLevelChanges(&controller, 30*time.Second, 1, 1, 1)
+	if changeCount := countLevelChanges(&controller, time.Hour, 0.35, 0.3, 0.3); changeCount != 1 || controller.level != 0 {
+		t.Errorf("level is %d after %d changes, expected 0 after 1", controller.level, changeCount)
+	}
+}
+
 func TestLevelWaitsForTheLeadersToMove(t *testing.T) {
 	controller := spreadController{meanLoad: 1}
 	// A leader hands over 3 s after its ranking has changed.
@@ -52,6 +61,22 @@ func TestOnlyALoadedNodeAdoptsItsPeersLevel(t *testing.T) {
 		}
 		if controller.level != expectedLevel {
 			t.Errorf("level is %d at a load of %v, expected %d", controller.level, load, expectedLevel)
+		}
+	}
+}
+
+func TestOnlyABusyLeaderSpreadsLeadersOverDistantSites(t *testing.T) {
+	for signals, expectedLevel := range map[loadSignals]int{
+		{utilization: 0.5, isLeader: true, hasRefused: true}:                                    2,
+		{utilization: 0.5, isLeader: true, hasRefused: true, isQuorumDistant: true}:             1,
+		{utilization: 0.5, isLeader: true, commandDuration: time.Second, isQuorumDistant: true}: 1,
+		{utilization: 0.9, isLeader: true, isQuorumDistant: true}:                               2,
+		{utilization: 1, hasRefused: true}:                                                      0,
+	} {
+		var controller spreadController
+		countLevelChanges(&controller, time.Hour, signals.computeLoad(0), signals.computeLoad(1), signals.computeLoad(2))
+		if controller.level != expectedLevel {
+			t.Errorf("signals %+v: level is %d, expected %d", signals, controller.level, expectedLevel)
 		}
 	}
 }

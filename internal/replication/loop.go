@@ -134,7 +134,7 @@ func (loop *loop) tickRunners() {
 		}
 	}
 	if !isInPhase {
-		loop.host.network.SendPings(loop.spread.level)
+		loop.host.network.SendPings(loop.getLoad())
 	}
 	if loop.tickCount%int64(loadInterval/replica.TickInterval) == 0 {
 		loop.tickLoad()

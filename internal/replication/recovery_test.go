@@ -231,7 +231,8 @@ func TestLaggingFollowerReceivesSnapshotAfterTruncation(t *testing.T) {
 	cluster.waitForConvergence(1, 2, 3)
 	cluster.nodes[followerID].isIsolated.Store(true)
 	cluster.propose("3") // The snapshot must remove this key from the follower.
-	cluster.writeKeys(10, 80)
+	// The leader keeps eight times CheckpointBytes for a missing voter.
+	cluster.writeKeys(10, 200)
 	cluster.waitUntil("the leader has truncated what the follower needs", func() bool {
 		return cluster.getStatus(cluster.waitForLeader()).FirstIndex > cluster.getStatus(followerID).LastIndex+1
 	})

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -99,6 +100,10 @@ type Config struct {
 	AddHeaders func(header http.Header)
 	// GetClusterVersion returns a version that every node supports. If it is nil, that is this binary's.
 	GetClusterVersion func() uint32
+	// HasRefusedSince reports whether the node has refused a call for overload since a time. It may be nil.
+	HasRefusedSince func(time.Time) bool
+	// IsQuorumDistant reports whether the node's quorums are at other sites. It may be nil.
+	IsQuorumDistant func() bool
 	// SameBootDirectory, if set, holds the replicas' boot records. See [replica.BootStore] for what the operator thereby declares.
 	SameBootDirectory string
 	// Limits applies to each replica. A zero field takes its default.

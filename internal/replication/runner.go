@@ -60,6 +60,7 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 		Environment: runner,
 		Open:        host.config.GetOpenFunc(groupID),
 		IsBarrier:   isBarrier,
+		OnLongApply: host.leaderWorkers.addWorker,
 		Limits:      host.config.Limits,
 		Logger:      host.config.Logger,
 
@@ -172,8 +173,11 @@ func (runner *runner) watchView(channel *chan struct{}) (runnerView, <-chan stru
 func (runner *runner) Send(message *wire.Message) { runner.host.network.Send(message) }
 
 func (runner *runner) Submit(queueID replica.Queue, work, done func()) {
-	if queueID == replica.QueueLog {
+	switch queueID {
+	case replica.QueueLog:
 		work = runner.host.writes.wrapWrite(work)
+	case replica.QueueTransfer:
+		work = runner.host.wrapTransferRead(work)
 	}
 	switch queue := &runner.queues[queueID]; {
 	case !queue.add(task{work: work, done: done}):

@@ -54,6 +54,18 @@ func (queue *taskQueue) runTasks() {
 	})
 }
 
+// maxTransferReadCount bounds a node's concurrent reads for peers' transfers. A node that returns asks for all groups at once,
+// and those reads would take the leader's cores, memory and disk from the commands that callers wait for.
+const maxTransferReadCount = 2
+
+func (host *Host) wrapTransferRead(read func()) func() {
+	return func() {
+		host.transferReads <- struct{}{}
+		defer func() { <-host.transferReads }()
+		read()
+	}
+}
+
 // workerPool runs the apply queues of several groups. Most tasks take microseconds, less
 // than waking a goroutine, so one worker takes the queues of a whole pass in turn. If it
 // is delayed, a later pass finds queues still waiting, and wakes or starts another.
@@ -62,8 +74,9 @@ type workerPool struct {
 	// idleWorkers has the channel that wakes each, most recently used last.
 	idleWorkers []chan struct{}
 	queues      []*taskQueue
-	// isWaking is set from a wake-up until that worker runs.
-	isWaking, isClosed bool
+	// wakingCount counts the workers that were woken and do not run yet.
+	wakingCount int
+	isClosed    bool
 	// busyCount counts the workers that are not idle, and wakeTime is when the last of them was woken.
 	busyCount int
 	wakeTime  time.Time
@@ -79,10 +92,23 @@ func (pool *workerPool) addQueue(queue *taskQueue) {
 func (pool *workerPool) wakeIfQueued(minInterval time.Duration) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	if len(pool.queues) == 0 || pool.isWaking || pool.busyCount > 0 && time.Since(pool.wakeTime) < minInterval {
-		return
+	if len(pool.queues) > 0 && pool.wakingCount == 0 && (pool.busyCount == 0 || time.Since(pool.wakeTime) >= minInterval) {
+		pool.addWorkerLocked()
 	}
-	pool.isWaking, pool.busyCount, pool.wakeTime = true, pool.busyCount+1, time.Now()
+}
+
+// addWorker makes up for a worker that a long task will occupy. A round reaches all shards at once, and with one more worker
+// in each pass, the small commands behind it would wait for several shards in turn.
+func (pool *workerPool) addWorker() {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if pool.wakingCount < len(pool.queues) {
+		pool.addWorkerLocked()
+	}
+}
+
+func (pool *workerPool) addWorkerLocked() {
+	pool.wakingCount, pool.busyCount, pool.wakeTime = pool.wakingCount+1, pool.busyCount+1, time.Now()
 	if last := len(pool.idleWorkers) - 1; last >= 0 {
 		pool.idleWorkers[last] <- struct{}{}
 		pool.idleWorkers = pool.idleWorkers[:last]
@@ -95,7 +121,7 @@ func (pool *workerPool) runWorker() {
 	wakeup := make(chan struct{}, 1)
 	for isOpen := true; isOpen; _, isOpen = <-wakeup {
 		pool.mutex.Lock()
-		for pool.isWaking = false; len(pool.queues) > 0; pool.mutex.Lock() {
+		for pool.wakingCount--; len(pool.queues) > 0; pool.mutex.Lock() {
 			queue := pool.queues[0]
 			pool.queues = pool.queues[:copy(pool.queues, pool.queues[1:])]
 			pool.mutex.Unlock()

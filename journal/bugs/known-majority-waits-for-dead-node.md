@@ -24,7 +24,7 @@ delayed requests included.
   That is safe if at most one disk is old. But two snapshots of the stopped cluster hold exactly those bytes, and that is how disks are usually copied. Today such a pair
   waits for C and takes its log. With the record it would serve without the later charges, so it was not built.
 
-These still wait for the missing node, or for `node excuse`. `TestMajorityResumesAfterACrashWhileANodeIsDown` is expected to fail.
+These wait for the missing node, or for `node excuse`, unless it is already recorded as [absent](../absent-voters.md).
 
 **Cost.** A stop takes two more round trips, and 1 s if no witness answers. It works from cluster version 3, because it adds four messages. A stop before the recovery takes 0.25 s.
 

@@ -7,6 +7,8 @@ Found by a model tester.
 - **Cause:** The report was staged with the kind of the weights beside it. So the archive's log omitted it, and the archived model has no report.
   The restored group served the empty placeholder, which is a valid message.
 - **Fix:** The report is staged as a value that the log keeps.
-- **Still open:** Between snapshots, only a study's latest version is archived, once a minute. A restore therefore loses a pinned or evaluated
-  version of the last 10 minutes, and its report with it. The archiver would have to write each pinned version, and keep it until two snapshots have it.
-- **Test:** `TestRestoreKeepsEvaluations`. Its subtest `PinnedVersions` is the expected failure.
+- **A second cause:** Between snapshots, only a study's latest version was archived, once a minute. A restore therefore lost a pinned or evaluated
+  version of the last 10 minutes, and its report with it.
+- **Its fix:** The leader writes each pinned version to `pinned-EPOCH`. A snapshot records each study's latest version, and the object is pruned once
+  the older kept snapshot covers it. Keeping every model until then would have needed no second collection, but 20 models of each study instead of 2.
+- **Tests:** `TestRestoreKeepsEvaluations`, `TestPinnedModelIsKeptUntilBothSnapshotsCoverIt`.

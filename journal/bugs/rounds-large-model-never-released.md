@@ -7,4 +7,4 @@ Found by a model tester.
 - **Fix:** `ReleaseModel` has its own limit of 112 MiB, and an aggregator reads a version and its optimizer state in ranges. An upgraded aggregator
   releases the stuck rounds.
 - **Cost:** A takeover makes one call for each 4 MiB.
-- **Test:** `TestLargestModelIsReleasedAfterATakeover`, for each optimizer at 8,388,608 parameters.
+- **Test:** `TestLargeModelIsReleasedAfterATakeover`, for each optimizer; `-parameters` sets the size.

@@ -11,6 +11,7 @@ from pomona._clipping import (
     FactoredGradient,
     SparseGradient,
     get_max_factored_row_count,
+    get_max_patient_count,
 )
 
 WIDTH = 32
@@ -120,3 +121,11 @@ def test_floor_does_not_affect_the_most_independent_rows_that_a_patient_may_have
     total = ClippedSum([torch.Size([8, width])], 1)
     total.add_batch([gradient], torch.tensor([True]), torch.tensor([True]))
     assert total.vector.norm() == pytest.approx(CLIP_FRACTION, rel=1e-9)
+
+
+@pytest.mark.parametrize("parameter_count", [1, 1 << 23, (1 << 23) + 1, 1 << 25])
+def test_worst_case_rounding_stays_within_the_clip_norm(parameter_count: int) -> None:
+    # The terms are those of the module's docstring. A squared norm adds each parameter, and then up to 4,096 tensors.
+    patient_count, norm_error_factor = get_max_patient_count(parameter_count), max(1 << 24, parameter_count + 4096)
+    error = patient_count * (norm_error_factor + (2 << 22) + 2 * patient_count) * 2.0**-53
+    assert CLIP_FRACTION + error < 1

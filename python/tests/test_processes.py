@@ -20,6 +20,7 @@ import torch
 from torch import nn
 from torch.utils.data import TensorDataset
 
+import local_round
 from local_round import LocalStudy, LocalTrainer, compute_relative_error
 from pomona import _processes, _scheduler
 from pomona._clipping import ClippedSum
@@ -51,6 +52,32 @@ def create_study(inject_fault, faulty_ids, task=None, core_count=1, patient_coun
     table[faulty_ids] = 100
     torch.set_num_threads(core_count)
     return LocalStudy(nn.Linear(4, 1), list(table), compute_loss, [torch.ones(4)], task=task, metrics=compute_metrics)
+
+
+def install_fake_clock(monkeypatch, blocked_ids, seconds_per_result=0.0):
+    """Advance the scheduler's clock only for results, and while every running call is in the set `blocked_ids`."""
+    clock, ids_by_connection = Mock(monotonic=Mock(return_value=0.0)), {}
+    start_task, wait = _scheduler.RoundScheduler._start_task, _scheduler.wait
+
+    def record_task(scheduler, *arguments):
+        start_task(scheduler, *arguments)
+        for worker, (assignment, _) in scheduler._running.items():
+            ids_by_connection[worker.connection] = set(assignment.task.patient_indexes.tolist())
+
+    def wait_for_results(connections, timeout_seconds):
+        if all(ids_by_connection[connection] <= blocked_ids for connection in connections):
+            # The real wait lets a call reach its fault.
+            ready = wait(connections, 0.2)
+        else:
+            ready = wait(connections, 60)
+            assert ready
+        clock.monotonic.return_value += seconds_per_result if ready else timeout_seconds + 1e-9
+        return ready
+
+    monkeypatch.setattr(_scheduler.RoundScheduler, "_start_task", record_task)
+    monkeypatch.setattr(_scheduler, "wait", wait_for_results)
+    for module in _scheduler, local_round:
+        monkeypatch.setattr(module, "time", clock)
 
 
 def check_results(actual, expected):
@@ -97,8 +124,9 @@ BLOCKING_CALLS = {
     ("name", "task", "core_count"),
     [*((name, None, 1) for name in BLOCKING_CALLS), ("sleep", None, 3), ("sleep", "regression", 1)],
 )
-def test_patient_who_blocks_delays_nobody_and_is_left_unfinished(name, task, core_count):
+def test_patient_who_blocks_delays_nobody_and_is_left_unfinished(name, task, core_count, monkeypatch):
     study = create_study(BLOCKING_CALLS[name], [5], task, core_count)
+    install_fake_clock(monkeypatch, {5})
     expected = study.run_round(others := [index for index in range(12) if index != 5])
     check_results(study.run_round(timeout_seconds=TIMEOUT_SECONDS), expected)
     # The patient is not reported as failed: only the agent may decide what lateness means.
@@ -108,16 +136,29 @@ def test_patient_who_blocks_delays_nobody_and_is_left_unfinished(name, task, cor
     check_results(study.run_round(others), expected)
 
 
-def test_slow_patients_are_added_once_they_finish():
+def test_slow_patients_are_added_once_they_finish(tmp_path, monkeypatch):
+    def wait_for_report():
+        while not (tmp_path / "reported").exists():
+            time.sleep(0.01)
+
+    def report_and_unblock(scheduler):
+        yield from create_report(scheduler)
+        blocked_ids.clear()
+        (tmp_path / "reported").touch()
+
     expected = create_study(lambda: None, [2, 5]).run_round()
     torch.manual_seed(0)
-    study = create_study(lambda: time.sleep(2), [2, 5])
+    study, create_report = create_study(wait_for_report, [2, 5]), _scheduler.RoundScheduler._create_report
+    install_fake_clock(monkeypatch, blocked_ids := {2, 5})
+    monkeypatch.setattr(_scheduler.RoundScheduler, "_create_report", report_and_unblock)
     check_results(study.run_round(timeout_seconds=10), expected)
     assert len(study.report_seconds) > 1
+    assert study.report_seconds[0] < 2
 
 
-def test_round_that_is_too_slow_reports_its_progress_and_ends_at_the_deadline():
-    study = create_study(lambda: time.sleep(0.05), list(range(1000)), patient_count=1000)
+def test_round_that_is_too_slow_reports_its_progress_and_ends_at_the_deadline(monkeypatch):
+    study = create_study(lambda: None, list(range(1000)), patient_count=1000)
+    install_fake_clock(monkeypatch, set(), seconds_per_result=0.05)
     total = study.run_round(timeout_seconds=TIMEOUT_SECONDS)
     assert 0 < len(study.gradient_norms) < 1000
     assert not study.zeroed_counts
@@ -238,6 +279,7 @@ def test_call_that_exits_for_an_example_is_refused():
 PROGRAM = f"""
 import sys; sys.path = {sys.path}
 import torch
+import local_round
 from local_round import LocalStudy
 def compute_loss(model, inputs):
     return model(inputs) * torch.get_num_threads()

@@ -1,6 +1,5 @@
 """What train_model cannot do exactly is refused before a round, and train_study computes it as a plain loop does."""
 
-import re
 from collections import UserDict
 from functools import partial
 
@@ -11,10 +10,10 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.data import Dataset, TensorDataset
 
-from conftest import REPOSITORY
 from local_round import LocalStudy, LocalTrainer, check_study
 from pomona._study import list_tokens
 from pomona.torch import measure_round, train_model
+from recipes import survival
 
 OWNERS = [0, 0, 0, 1, 1, 2]
 CLASS_WEIGHTS = torch.tensor([1.0, 9.0])
@@ -299,19 +298,17 @@ def test_gradient_that_dropout_usually_zeroes_is_accepted():
     assert LocalStudy(model, patients, lambda model, inputs: model(inputs), patients[:1]).run_round().any()
 
 
-def test_survival_recipe_of_the_manual_estimates_the_hazards():
-    section = (REPOSITORY / "docs/hospital/python.md").read_text().partition("## Survival")[2]
-    exec(re.search(r"```python\n(.*?)```", section, re.DOTALL)[1], recipe := {"torch": torch, "F": functional})
+def test_survival_recipe_estimates_the_hazards():
     # The hazard in each interval is 0.1 without the feature, and 0.3 with it. Follow-up ends at a random interval.
-    generator, interval_count = np.random.default_rng(0), recipe["INTERVAL_COUNT"]
-    features = generator.integers(2, size=4000)
+    generator, interval_count = np.random.default_rng(0), 8
+    features, interval_ends = generator.integers(2, size=4000), torch.arange(1.0, interval_count + 1)
     event_times, end_times = generator.geometric(0.1 + 0.2 * features), generator.integers(1, interval_count + 3, 4000)
     patients = [
-        recipe["encode_patient"](torch.tensor([float(feature)]), int(min(event, end)) - 1, bool(event <= end))
+        survival.encode_patient(torch.tensor([float(feature)]), min(event, end), bool(event <= end), interval_ends)
         for feature, event, end in zip(features, event_times, end_times, strict=True)
     ]
     model = nn.Linear(1, interval_count)
-    study = check_study(model, patients, recipe["compute_loss"], patients[:1], clip_norm=5)
+    study = check_study(model, patients, survival.compute_loss, patients[:1], clip_norm=5)
     assert study.is_batched.all()
     for _ in range(150):
         step = torch.from_numpy(8 * study.run_round() / len(patients)).float()

@@ -1,5 +1,4 @@
 import copy
-import json
 import re
 import subprocess
 import sys
@@ -18,7 +17,8 @@ from torch.nn.utils import parameters_to_vector
 from torch.utils.data import TensorDataset
 
 import pomona
-from dev_cluster import HOSPITAL_COUNT, DevCluster, generate_tokens, run_pomona, wait_until
+from attempts import FULL_ROSTER, ONE_DROPOUT, STUDY_TIMEOUT_SECONDS, check_upload_count, list_released_attempts
+from dev_cluster import HOSPITAL_COUNT, DevCluster, generate_tokens, wait_until
 from local_round import compute_losses, sum_clipped_gradients
 from model_cases import DETERMINISTIC_CASES
 from pomona._clipping import CLIP_FRACTION
@@ -32,13 +32,20 @@ SETTINGS = {
     "clip_norm": 1,
     "max_allowance_share": 1,
     "max_cohort_size": 1000,
-    "join_timeout": "60s",
-    "upload_timeout": "120s",
     "optimizer.learning_rate": 1,
     "optimizer.divisor": 1,
+    **FULL_ROSTER,
 }
 # Six standard deviations of the noise in one coordinate of the sum, at clip_norm 1.
 NOISE_BOUND = 6 * 0.143
+
+
+@pytest.fixture(autouse=True)
+def check_dropout_causes(caplog: pytest.LogCaptureFixture) -> Iterator[None]:
+    """The retry of an attempt must not hide a trainer's dropout whose cause is not lateness."""
+    yield
+    dropouts = [record.getMessage() for record in caplog.get_records("call") if "train for" in record.getMessage()]
+    assert not [message for message in dropouts if "the trainer is too slow" not in message]
 
 
 def start_thread(function: Callable[..., Any], *arguments: object) -> Future[Any]:
@@ -57,7 +64,7 @@ def start_thread(function: Callable[..., Any], *arguments: object) -> Future[Any
 
 def run_hospitals(run_hospital: Callable[[int], Any]) -> list[Any]:
     futures = [start_thread(run_hospital, hospital) for hospital in range(HOSPITAL_COUNT)]
-    return [future.result(timeout=120) for future in futures]
+    return [future.result(timeout=STUDY_TIMEOUT_SECONDS) for future in futures]
 
 
 def enroll_new_patients(cluster: DevCluster, count: int) -> list[list[str]]:
@@ -67,9 +74,10 @@ def enroll_new_patients(cluster: DevCluster, count: int) -> list[list[str]]:
     return tokens
 
 
-def list_attempts(cluster: DevCluster, study: str) -> list[Any]:
-    lines = run_pomona("study", "watch", study, "--once", "--json", "--config", cluster.directory / "admin.toml")
-    return [event for event in map(json.loads, lines.splitlines()) if event["event"] == "attempt"]
+def check_results(cluster: DevCluster, study: str, results: list[pomona.StudyResult], round_count: int) -> None:
+    for result in results:
+        assert result.end_reason == "study_ended"
+        check_upload_count(cluster, study, result.submitted_attempt_count, round_count)
 
 
 def compute_clipped_gradient(model: nn.Module, loss: torch.Tensor, clip_norm: float) -> torch.Tensor:
@@ -112,7 +120,7 @@ def test_released_update_matches_single_process_computation(
         options = {"vectorize": hospital % 2 == 0, "training_seconds": 8}
         return train_model("large-model", *arguments, **options, socket_path=socket_path)
 
-    assert run_hospitals(train_hospital) == [pomona.StudyResult("study_ended", 1)] * HOSPITAL_COUNT
+    check_results(cluster, "large-model", run_hospitals(train_hospital), 1)
 
     gradients_by_token = {}
     for hospital, (dataset, row_tokens) in enumerate(zip(datasets, np.char.lower(tokens), strict=True)):
@@ -204,7 +212,7 @@ def test_recurrent_model_trains_and_evaluates_multiclass(cluster: DevCluster) ->
     expected = HOSPITAL_COUNT * sum(compute_clipped_gradient(model, loss, 1) for loss in losses)
     assert (200 * download_step(cluster, "recurrent", model) - expected).abs().max() < NOISE_BOUND < expected.max() / 10
     model.load_state_dict(cluster.download_model("recurrent"))
-    metrics = list_attempts(cluster, "recurrent")[-1]["evaluation"]
+    metrics = list_released_attempts(cluster, "recurrent")[-1]["evaluation"]
     assert metrics["accuracy"] == pytest.approx((model(inputs).argmax(dim=1) == targets).float().mean(), abs=0.01)
     assert "auroc" not in metrics
 
@@ -279,10 +287,10 @@ def test_patient_whose_rows_raise_counts_as_zero(cluster: DevCluster) -> None:
         options = {"training_seconds": 4, "socket_path": cluster.get_socket_path(hospital)}
         return train_model("invalid-label", *arguments, **options, vectorize=hospital % 2 == 0)
 
-    assert run_hospitals(train_hospital) == [pomona.StudyResult("study_ended", 2)] * HOSPITAL_COUNT
+    check_results(cluster, "invalid-label", run_hospitals(train_hospital), 2)
     expected = HOSPITAL_COUNT * 28 * compute_clipped_gradient(model, loss_function(model(inputs[1]), targets[1]), 1)
     assert (1000 * download_step(cluster, "invalid-label", model) - expected).abs().max() < NOISE_BOUND
-    metrics = list_attempts(cluster, "invalid-label")[-1]["evaluation"]
+    metrics = list_released_attempts(cluster, "invalid-label")[-1]["evaluation"]
     assert metrics["patient_count"] == pytest.approx(HOSPITAL_COUNT * 28, abs=2 * NOISE_BOUND)
 
 
@@ -296,7 +304,7 @@ def test_gradients_that_are_not_finite_cause_no_dropout(cluster: DevCluster) -> 
         return train_study("overflow", model, patients, lambda model, x: model(x), examples=[torch.ones(1)], **options)
 
     run_hospitals(train_hospital)
-    assert [event["charged_count"] for event in list_attempts(cluster, "overflow")] == [80]
+    assert [event["charged_count"] for event in list_released_attempts(cluster, "overflow")] == [80]
 
 
 def count_used_rounds(cluster: DevCluster, study: str) -> int:
@@ -306,7 +314,7 @@ def count_used_rounds(cluster: DevCluster, study: str) -> int:
 
 def test_trainer_that_is_too_slow_drops_out_uncharged(cluster: DevCluster, caplog: pytest.LogCaptureFixture) -> None:
     model, tokens = nn.Linear(3, 1), enroll_new_patients(cluster, 200)
-    settings = {"sampling_rate": 0.5, "join_timeout": "8s", "upload_timeout": "16s"}
+    settings = {"sampling_rate": 0.5, **ONE_DROPOUT, "join_timeout": "16s", "upload_timeout": "24s"}
     cluster.create_study("slow", get_trainable_parameters(model), {**SETTINGS, **settings})
 
     def train_hospital(hospital: int) -> pomona.StudyResult:
@@ -318,8 +326,10 @@ def test_trainer_that_is_too_slow_drops_out_uncharged(cluster: DevCluster, caplo
         options |= {"training_seconds": 2, "socket_path": cluster.get_socket_path(hospital)}
         return train_study("slow", model, patients, compute_loss, examples=[torch.ones(3)], **options)
 
-    assert [result.submitted_attempt_count for result in run_hospitals(train_hospital)] == [0, 1, 1, 1]
-    assert 0 < int(re.search(r"finished (\d+) of 200 patients", caplog.text)[1]) < 200
+    slow_result, *other_results = run_hospitals(train_hospital)
+    assert slow_result.submitted_attempt_count == 0
+    check_results(cluster, "slow", other_results, 1)
+    assert 0 < max(map(int, re.findall(r"finished (\d+) of 200 patients", caplog.text))) < 200
     spends = [cluster.run_command("admin", "budget", "show", tokens[index][0])["committed"] for index in (0, 1)]
     assert spends[0] == 0 < spends[1]
 
@@ -335,7 +345,8 @@ def test_sampling_coins_weight_the_sum(cluster: DevCluster, skip_unsampled: bool
 
     def train_hospital(hospital: int) -> None:
         patients, socket_path = {token: token for token in tokens[hospital]}, cluster.get_socket_path(hospital)
-        options = {"training_seconds": 4, "skip_unsampled": skip_unsampled, "socket_path": socket_path}
+        # With skip_unsampled a late hospital uploads noise, so no retry replaces its attempt.
+        options = {"training_seconds": 12, "skip_unsampled": skip_unsampled, "socket_path": socket_path}
         train_study(name, model, patients, compute_loss, examples=["example"], **options)
 
     run_hospitals(train_hospital)
@@ -358,7 +369,7 @@ def test_patient_who_blocks_counts_as_zero_and_costs_no_other(cluster: DevCluste
         train_study("blocked", model, patients, compute_loss, examples=[False], **options)
 
     run_hospitals(train_hospital)
-    assert [event["charged_count"] for event in list_attempts(cluster, "blocked")] == [80, 80]
+    assert [event["charged_count"] for event in list_released_attempts(cluster, "blocked")] == [80, 80]
     assert download_step(cluster, "blocked", model)[1].item() == pytest.approx(79, abs=1.5 * NOISE_BOUND)
 
 
@@ -451,7 +462,7 @@ def test_frozen_tensors_must_be_those_of_the_researcher(cluster: DevCluster) -> 
     with pytest.raises(ValueError, match=f"{digest}, and pass it as frozen_sha256"):
         train_hospital(0, "no-digest", None)
     assert count_used_rounds(cluster, "frozen") == count_used_rounds(cluster, "no-digest") == 0
-    assert run_hospitals(train_hospital) == [pomona.StudyResult("study_ended", 1)] * HOSPITAL_COUNT
+    check_results(cluster, "no-digest", run_hospitals(train_hospital), 1)
 
 
 def test_agent_clips_gradients_of_the_loop(cluster: DevCluster) -> None:
@@ -465,8 +476,13 @@ def test_agent_clips_gradients_of_the_loop(cluster: DevCluster) -> None:
                 with pytest.raises(ValueError, match=r"'bias' is missing; 'weight' has shape \(1,\), expected \(2,\)"):
                     current.add_gradient(first, {"weight": [1]})
                 current.add_gradient(first, {"weight": [1e300, 1], "bias": np.nan})
-                with pytest.raises(pomona.AgentError, match="already added"):
+                # An expired attempt ignores additions, and is retried.
+                refusal = ""
+                try:
                     current.add_gradient(first, {"weight": [1, 1], "bias": 1})
+                except pomona.AgentError as error:
+                    refusal = str(error)
+                assert "already added" in refusal or current.is_expired
                 for patient in others:
                     assert patient.row_indexes[1] == patient.row_indexes[0] + 20
                     current.add_gradient(patient, {"weight": [3e30, 0], "bias": -4e30})
@@ -508,13 +524,13 @@ def test_invalid_arguments_are_refused_before_joining(cluster: DevCluster) -> No
     assert count_used_rounds(cluster, "refusals") == 0
 
 
-# Prints each round's number, and submits the round after a line of input.
+# Prints each round's number, and submits no round before the end of its input.
 PAUSING_PROGRAM = """
 import sys, pomona
-with pomona.open_study(sys.argv[1], sys.argv[3:], socket_path=sys.argv[2]) as study:
+with pomona.open_study(sys.argv[1], sys.argv[3:], training_seconds=8, socket_path=sys.argv[2]) as study:
     for current in study:
         print(current.number, flush=True)
-        input()
+        sys.stdin.read()
         for patient in current.patients:
             current.add_gradient(patient, {"weight": [1]})
 """
@@ -538,9 +554,11 @@ def start_program() -> Iterator[Callable[..., subprocess.Popen[str]]]:
 @pytest.mark.parametrize("victim", ["agent", "program"])
 def test_killing_a_process_costs_one_dropout(cluster: DevCluster, start_program: Any, victim: str) -> None:
     name, tokens = f"kill-{victim}", enroll_new_patients(cluster, 10)
-    settings = {"round_count": 2, "join_timeout": "6s", "upload_timeout": "8s"}
+    settings = {"round_count": 2, **ONE_DROPOUT, "join_timeout": "10s", "upload_timeout": "23s"}
     cluster.create_study(name, {"weight": torch.zeros(1)}, {**SETTINGS, **settings})
     programs = [start_program(name, cluster.get_socket_path(index), *tokens[index]) for index in range(HOSPITAL_COUNT)]
+    for program in programs[1:]:
+        program.stdin.close()
     assert [program.stdout.readline() for program in programs] == ["1\n"] * HOSPITAL_COUNT
 
     killed = cluster.agents[0] if victim == "agent" else programs[0]
@@ -550,13 +568,11 @@ def test_killing_a_process_costs_one_dropout(cluster: DevCluster, start_program:
         cluster.start_agent(0)
     else:
         programs[0] = start_program(name, cluster.get_socket_path(0), *tokens[0])
-    for program in programs:
-        program.stdin.write("\n\n")
-    wait_until(lambda: all(program.poll() is not None for program in programs), "the study ends")
+    programs[0].stdin.close()
+    wait_until(lambda: all(program.poll() is not None for program in programs), "the study ends", STUDY_TIMEOUT_SECONDS)
 
     assert [program.returncode for program in programs] == [0] * HOSPITAL_COUNT
-    attempts = [(event["state"], event["charged_count"]) for event in list_attempts(cluster, name)]
-    assert attempts == [("model_released", 30), ("model_released", 40)]
+    assert [event["charged_count"] for event in list_released_attempts(cluster, name)] == [30, 40]
     assert cluster.download_model(name)["weight"].item() == pytest.approx(-70, abs=1.5 * NOISE_BOUND)
     spends = [cluster.run_command("admin", "budget", "show", tokens[index][0])["committed"] for index in (0, 1)]
     assert 0 < spends[0] < spends[1] / 2

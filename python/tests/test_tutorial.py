@@ -79,7 +79,8 @@ def test_tutorials(environment: dict[str, str], work_directory: Path) -> None:
     run_script(build_script(read_page("tutorial.md", "Start a consortium")[0]), REPOSITORY, environment)
     assert "GOEXPERIMENT=simd" in run_script('go version -m "$GOBIN/pomona"', REPOSITORY, environment)
     output = run_script(build_tutorial_script(), work_directory, environment)
-    assert "end_reason='study_ended'" in output
+    assert re.search(r"\ndiagnosis +ended +12 +12/12 ", output), output
+    assert re.search(r"\ndiagnosis-models +active ", output), output
     assert re.search(r"\ndiagnosis +false +12/12 ", output), output
     accuracy, auroc = re.search(r"round 12/12 .* accuracy ([0-9.]+) .*?AUROC ([0-9.]+)", output).groups()
     assert float(accuracy) > 0.72

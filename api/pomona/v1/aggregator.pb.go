@@ -512,7 +512,7 @@ type JoinResponse struct {
 	AdmittedMask   []byte               `protobuf:"bytes,3,opt,name=admitted_mask,json=admittedMask,proto3" json:"admitted_mask,omitempty"`
 	UploadTimeLeft *durationpb.Duration `protobuf:"bytes,4,opt,name=upload_time_left,json=uploadTimeLeft,proto3" json:"upload_time_left,omitempty"`
 	// The number of high bits to which the caller may round each coordinate after
-	// masking it: 16, 24 or 32. Zero means 32.
+	// masking it: 12 to 16, 24 or 32. Zero means 32.
 	UploadBitWidth uint32 `protobuf:"varint,5,opt,name=upload_bit_width,json=uploadBitWidth,proto3" json:"upload_bit_width,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -689,6 +689,11 @@ func (x *GetClientKeysResponse) GetSignedKeys() [][]byte {
 //	the rest  the sum of the contributors' masked vectors, little-endian: the
 //	          high bit_width bits of each coordinate, and then the four check
 //	          coordinates in 32 bits each
+//
+// Below 16 bits, each whole group of 256 coordinates is 16 rows of 16, and is
+// sent as bit_width rows of 16-bit values. Their high bits are the first
+// bit_width rows. Bit j of sent row i is bit i of the coordinate in the same
+// column of row bit_width + j. The remaining coordinates have 16 bits each.
 //
 // The reply is a serialized UploadResponse, or a Connect error in JSON.
 type UploadHeader struct {

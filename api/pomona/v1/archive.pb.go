@@ -35,8 +35,11 @@ type ArchiveSettings struct {
 	IsRequired bool `protobuf:"varint,4,opt,name=is_required,json=isRequired,proto3" json:"is_required,omitempty"`
 	// The version that last removed a location. Each group then takes a snapshot.
 	RemovalVersion uint64 `protobuf:"varint,5,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The decision groups that were added to the running ledger, and that a
+	// restore must therefore find beside those of the configuration.
+	AddedGroupCount uint32 `protobuf:"varint,6,opt,name=added_group_count,json=addedGroupCount,proto3" json:"added_group_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveSettings) Reset() {
@@ -100,6 +103,13 @@ func (x *ArchiveSettings) GetIsRequired() bool {
 func (x *ArchiveSettings) GetRemovalVersion() uint64 {
 	if x != nil {
 		return x.RemovalVersion
+	}
+	return 0
+}
+
+func (x *ArchiveSettings) GetAddedGroupCount() uint32 {
+	if x != nil {
+		return x.AddedGroupCount
 	}
 	return 0
 }
@@ -434,14 +444,15 @@ var File_pomona_v1_archive_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x17pomona/v1/archive.proto\x12\tpomona.v1\x1a\x17pomona/v1/history.proto\"\xeb\x01\n" +
+	"\x17pomona/v1/archive.proto\x12\tpomona.v1\x1a\x17pomona/v1/history.proto\"\x97\x02\n" +
 	"\x0fArchiveSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\tlocations\x18\x02 \x03(\v2\x1a.pomona.v1.ArchiveLocationR\tlocations\x12:\n" +
 	"\x19max_unarchived_billionths\x18\x03 \x01(\x04R\x17maxUnarchivedBillionths\x12\x1f\n" +
 	"\vis_required\x18\x04 \x01(\bR\n" +
 	"isRequired\x12'\n" +
-	"\x0fremoval_version\x18\x05 \x01(\x04R\x0eremovalVersion\"5\n" +
+	"\x0fremoval_version\x18\x05 \x01(\x04R\x0eremovalVersion\x12*\n" +
+	"\x11added_group_count\x18\x06 \x01(\rR\x0faddedGroupCount\"5\n" +
 	"\x0fArchiveLocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\xd1\x01\n" +

@@ -1581,8 +1581,10 @@ type GetEnrollmentRequest struct {
 	Hospital string `protobuf:"bytes,2,opt,name=hospital,proto3" json:"hospital,omitempty"`
 	// The size of the set that the caller already has. Sets only grow.
 	KnownPatientCount uint64 `protobuf:"varint,3,opt,name=known_patient_count,json=knownPatientCount,proto3" json:"known_patient_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Up to 255 more hospitals, whose sets the response includes as far as they fit.
+	FurtherHospitals []*KnownEnrollment `protobuf:"bytes,4,rep,name=further_hospitals,json=furtherHospitals,proto3" json:"further_hospitals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetEnrollmentRequest) Reset() {
@@ -1636,18 +1638,81 @@ func (x *GetEnrollmentRequest) GetKnownPatientCount() uint64 {
 	return 0
 }
 
-type GetEnrollmentResponse struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	PatientCount uint64                 `protobuf:"varint,1,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
-	// A patient set. Omitted when patient_count equals known_patient_count.
-	PatientSet    []byte `protobuf:"bytes,2,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
+func (x *GetEnrollmentRequest) GetFurtherHospitals() []*KnownEnrollment {
+	if x != nil {
+		return x.FurtherHospitals
+	}
+	return nil
+}
+
+// KnownEnrollment is the size of a hospital's set that the caller already has.
+type KnownEnrollment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	PatientCount  uint64                 `protobuf:"varint,2,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *KnownEnrollment) Reset() {
+	*x = KnownEnrollment{}
+	mi := &file_pomona_v1_budget_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownEnrollment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownEnrollment) ProtoMessage() {}
+
+func (x *KnownEnrollment) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_budget_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownEnrollment.ProtoReflect.Descriptor instead.
+func (*KnownEnrollment) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *KnownEnrollment) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *KnownEnrollment) GetPatientCount() uint64 {
+	if x != nil {
+		return x.PatientCount
+	}
+	return 0
+}
+
+type GetEnrollmentResponse struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	PatientCount uint64                 `protobuf:"varint,1,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
+	// A patient set. Omitted when patient_count equals known_patient_count.
+	PatientSet []byte `protobuf:"bytes,2,opt,name=patient_set,json=patientSet,proto3" json:"patient_set,omitempty"`
+	// The patient sets of the first further_hospitals, which may be none of them.
+	// A set that has the known size is empty.
+	FurtherPatientSets [][]byte `protobuf:"bytes,3,rep,name=further_patient_sets,json=furtherPatientSets,proto3" json:"further_patient_sets,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
 func (x *GetEnrollmentResponse) Reset() {
 	*x = GetEnrollmentResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[22]
+	mi := &file_pomona_v1_budget_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1724,7 @@ func (x *GetEnrollmentResponse) String() string {
 func (*GetEnrollmentResponse) ProtoMessage() {}
 
 func (x *GetEnrollmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[22]
+	mi := &file_pomona_v1_budget_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1737,7 @@ func (x *GetEnrollmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEnrollmentResponse.ProtoReflect.Descriptor instead.
 func (*GetEnrollmentResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{22}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetEnrollmentResponse) GetPatientCount() uint64 {
@@ -1685,6 +1750,13 @@ func (x *GetEnrollmentResponse) GetPatientCount() uint64 {
 func (x *GetEnrollmentResponse) GetPatientSet() []byte {
 	if x != nil {
 		return x.PatientSet
+	}
+	return nil
+}
+
+func (x *GetEnrollmentResponse) GetFurtherPatientSets() [][]byte {
+	if x != nil {
+		return x.FurtherPatientSets
 	}
 	return nil
 }
@@ -1703,7 +1775,7 @@ type PatientSelection struct {
 
 func (x *PatientSelection) Reset() {
 	*x = PatientSelection{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[23]
+	mi := &file_pomona_v1_budget_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1787,7 @@ func (x *PatientSelection) String() string {
 func (*PatientSelection) ProtoMessage() {}
 
 func (x *PatientSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[23]
+	mi := &file_pomona_v1_budget_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1800,7 @@ func (x *PatientSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatientSelection.ProtoReflect.Descriptor instead.
 func (*PatientSelection) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{23}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PatientSelection) GetForm() isPatientSelection_Form {
@@ -1787,7 +1859,7 @@ type ReserveBudgetRequest struct {
 
 func (x *ReserveBudgetRequest) Reset() {
 	*x = ReserveBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[24]
+	mi := &file_pomona_v1_budget_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1871,7 @@ func (x *ReserveBudgetRequest) String() string {
 func (*ReserveBudgetRequest) ProtoMessage() {}
 
 func (x *ReserveBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[24]
+	mi := &file_pomona_v1_budget_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1884,7 @@ func (x *ReserveBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveBudgetRequest.ProtoReflect.Descriptor instead.
 func (*ReserveBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{24}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReserveBudgetRequest) GetKey() string {
@@ -1860,7 +1932,7 @@ type ReserveBudgetResponse struct {
 
 func (x *ReserveBudgetResponse) Reset() {
 	*x = ReserveBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[25]
+	mi := &file_pomona_v1_budget_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1944,7 @@ func (x *ReserveBudgetResponse) String() string {
 func (*ReserveBudgetResponse) ProtoMessage() {}
 
 func (x *ReserveBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[25]
+	mi := &file_pomona_v1_budget_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1957,7 @@ func (x *ReserveBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveBudgetResponse.ProtoReflect.Descriptor instead.
 func (*ReserveBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{25}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReserveBudgetResponse) GetTransaction() *Outcome {
@@ -1931,7 +2003,7 @@ type CommitBudgetRequest struct {
 
 func (x *CommitBudgetRequest) Reset() {
 	*x = CommitBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[26]
+	mi := &file_pomona_v1_budget_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2015,7 @@ func (x *CommitBudgetRequest) String() string {
 func (*CommitBudgetRequest) ProtoMessage() {}
 
 func (x *CommitBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[26]
+	mi := &file_pomona_v1_budget_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2028,7 @@ func (x *CommitBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBudgetRequest.ProtoReflect.Descriptor instead.
 func (*CommitBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{26}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitBudgetRequest) GetKey() string {
@@ -1989,7 +2061,7 @@ type CommitBudgetResponse struct {
 
 func (x *CommitBudgetResponse) Reset() {
 	*x = CommitBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[27]
+	mi := &file_pomona_v1_budget_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2073,7 @@ func (x *CommitBudgetResponse) String() string {
 func (*CommitBudgetResponse) ProtoMessage() {}
 
 func (x *CommitBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[27]
+	mi := &file_pomona_v1_budget_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2086,7 @@ func (x *CommitBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBudgetResponse.ProtoReflect.Descriptor instead.
 func (*CommitBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{27}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitBudgetResponse) GetTransaction() *Outcome {
@@ -2037,7 +2109,7 @@ type BatchTransactionsRequest struct {
 
 func (x *BatchTransactionsRequest) Reset() {
 	*x = BatchTransactionsRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[28]
+	mi := &file_pomona_v1_budget_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2121,7 @@ func (x *BatchTransactionsRequest) String() string {
 func (*BatchTransactionsRequest) ProtoMessage() {}
 
 func (x *BatchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[28]
+	mi := &file_pomona_v1_budget_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2134,7 @@ func (x *BatchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*BatchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{28}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchTransactionsRequest) GetCalls() []*TransactionCall {
@@ -2092,7 +2164,7 @@ type TransactionCall struct {
 
 func (x *TransactionCall) Reset() {
 	*x = TransactionCall{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[29]
+	mi := &file_pomona_v1_budget_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2176,7 @@ func (x *TransactionCall) String() string {
 func (*TransactionCall) ProtoMessage() {}
 
 func (x *TransactionCall) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[29]
+	mi := &file_pomona_v1_budget_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2189,7 @@ func (x *TransactionCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionCall.ProtoReflect.Descriptor instead.
 func (*TransactionCall) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{29}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactionCall) GetKind() isTransactionCall_Kind {
@@ -2171,7 +2243,7 @@ type BatchTransactionsResponse struct {
 
 func (x *BatchTransactionsResponse) Reset() {
 	*x = BatchTransactionsResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[30]
+	mi := &file_pomona_v1_budget_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2255,7 @@ func (x *BatchTransactionsResponse) String() string {
 func (*BatchTransactionsResponse) ProtoMessage() {}
 
 func (x *BatchTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[30]
+	mi := &file_pomona_v1_budget_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2268,7 @@ func (x *BatchTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*BatchTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{30}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BatchTransactionsResponse) GetResults() []*TransactionResult {
@@ -2223,7 +2295,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[31]
+	mi := &file_pomona_v1_budget_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2307,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[31]
+	mi := &file_pomona_v1_budget_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2320,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{31}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransactionResult) GetKind() isTransactionResult_Kind {
@@ -2323,7 +2395,7 @@ type ReleaseBudgetRequest struct {
 
 func (x *ReleaseBudgetRequest) Reset() {
 	*x = ReleaseBudgetRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[32]
+	mi := &file_pomona_v1_budget_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2407,7 @@ func (x *ReleaseBudgetRequest) String() string {
 func (*ReleaseBudgetRequest) ProtoMessage() {}
 
 func (x *ReleaseBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[32]
+	mi := &file_pomona_v1_budget_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2420,7 @@ func (x *ReleaseBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBudgetRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{32}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReleaseBudgetRequest) GetKey() string {
@@ -2367,7 +2439,7 @@ type ReleaseBudgetResponse struct {
 
 func (x *ReleaseBudgetResponse) Reset() {
 	*x = ReleaseBudgetResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[33]
+	mi := &file_pomona_v1_budget_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2451,7 @@ func (x *ReleaseBudgetResponse) String() string {
 func (*ReleaseBudgetResponse) ProtoMessage() {}
 
 func (x *ReleaseBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[33]
+	mi := &file_pomona_v1_budget_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2464,7 @@ func (x *ReleaseBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBudgetResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{33}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReleaseBudgetResponse) GetTransaction() *Outcome {
@@ -2411,7 +2483,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[34]
+	mi := &file_pomona_v1_budget_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2495,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[34]
+	mi := &file_pomona_v1_budget_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2508,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{34}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTransactionRequest) GetKey() string {
@@ -2455,7 +2527,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[35]
+	mi := &file_pomona_v1_budget_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2539,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[35]
+	mi := &file_pomona_v1_budget_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2552,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{35}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTransactionResponse) GetTransaction() *Outcome {
@@ -2505,7 +2577,7 @@ type GetAllowanceHistogramRequest struct {
 
 func (x *GetAllowanceHistogramRequest) Reset() {
 	*x = GetAllowanceHistogramRequest{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[36]
+	mi := &file_pomona_v1_budget_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2589,7 @@ func (x *GetAllowanceHistogramRequest) String() string {
 func (*GetAllowanceHistogramRequest) ProtoMessage() {}
 
 func (x *GetAllowanceHistogramRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[36]
+	mi := &file_pomona_v1_budget_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2602,7 @@ func (x *GetAllowanceHistogramRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAllowanceHistogramRequest.ProtoReflect.Descriptor instead.
 func (*GetAllowanceHistogramRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{36}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetAllowanceHistogramRequest) GetShard() uint32 {
@@ -2564,7 +2636,7 @@ type GetAllowanceHistogramResponse struct {
 
 func (x *GetAllowanceHistogramResponse) Reset() {
 	*x = GetAllowanceHistogramResponse{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[37]
+	mi := &file_pomona_v1_budget_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2648,7 @@ func (x *GetAllowanceHistogramResponse) String() string {
 func (*GetAllowanceHistogramResponse) ProtoMessage() {}
 
 func (x *GetAllowanceHistogramResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[37]
+	mi := &file_pomona_v1_budget_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2661,7 @@ func (x *GetAllowanceHistogramResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAllowanceHistogramResponse.ProtoReflect.Descriptor instead.
 func (*GetAllowanceHistogramResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{37}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetAllowanceHistogramResponse) GetHistograms() []*AllowanceHistogram {
@@ -2616,7 +2688,7 @@ type AllowanceHistogram struct {
 
 func (x *AllowanceHistogram) Reset() {
 	*x = AllowanceHistogram{}
-	mi := &file_pomona_v1_budget_proto_msgTypes[38]
+	mi := &file_pomona_v1_budget_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2700,7 @@ func (x *AllowanceHistogram) String() string {
 func (*AllowanceHistogram) ProtoMessage() {}
 
 func (x *AllowanceHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_budget_proto_msgTypes[38]
+	mi := &file_pomona_v1_budget_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2713,7 @@ func (x *AllowanceHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowanceHistogram.ProtoReflect.Descriptor instead.
 func (*AllowanceHistogram) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{38}
+	return file_pomona_v1_budget_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AllowanceHistogram) GetPolicyId() uint32 {
@@ -2798,15 +2870,20 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\n" +
 	"hold_count\x18\x05 \x01(\rR\tholdCount\x122\n" +
 	"\x15withdrawn_patient_set\x18\x06 \x01(\fR\x13withdrawnPatientSet\x12.\n" +
-	"\x13retired_patient_set\x18\a \x01(\fR\x11retiredPatientSet\"x\n" +
+	"\x13retired_patient_set\x18\a \x01(\fR\x11retiredPatientSet\"\xc1\x01\n" +
 	"\x14GetEnrollmentRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12.\n" +
-	"\x13known_patient_count\x18\x03 \x01(\x04R\x11knownPatientCount\"]\n" +
+	"\x13known_patient_count\x18\x03 \x01(\x04R\x11knownPatientCount\x12G\n" +
+	"\x11further_hospitals\x18\x04 \x03(\v2\x1a.pomona.v1.KnownEnrollmentR\x10furtherHospitals\"R\n" +
+	"\x0fKnownEnrollment\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12#\n" +
+	"\rpatient_count\x18\x02 \x01(\x04R\fpatientCount\"\x8f\x01\n" +
 	"\x15GetEnrollmentResponse\x12#\n" +
 	"\rpatient_count\x18\x01 \x01(\x04R\fpatientCount\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
-	"patientSet\"W\n" +
+	"patientSet\x120\n" +
+	"\x14further_patient_sets\x18\x03 \x03(\fR\x12furtherPatientSets\"W\n" +
 	"\x10PatientSelection\x12\x18\n" +
 	"\x06tokens\x18\x01 \x01(\fH\x00R\x06tokens\x12!\n" +
 	"\vpatient_set\x18\x02 \x01(\fH\x00R\n" +
@@ -2879,7 +2956,7 @@ func file_pomona_v1_budget_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_budget_proto_rawDescData
 }
 
-var file_pomona_v1_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_pomona_v1_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_pomona_v1_budget_proto_goTypes = []any{
 	(*Policy)(nil),                        // 0: pomona.v1.Policy
 	(*Mechanism)(nil),                     // 1: pomona.v1.Mechanism
@@ -2903,26 +2980,27 @@ var file_pomona_v1_budget_proto_goTypes = []any{
 	(*ListBudgetsRequest)(nil),            // 19: pomona.v1.ListBudgetsRequest
 	(*ListBudgetsResponse)(nil),           // 20: pomona.v1.ListBudgetsResponse
 	(*GetEnrollmentRequest)(nil),          // 21: pomona.v1.GetEnrollmentRequest
-	(*GetEnrollmentResponse)(nil),         // 22: pomona.v1.GetEnrollmentResponse
-	(*PatientSelection)(nil),              // 23: pomona.v1.PatientSelection
-	(*ReserveBudgetRequest)(nil),          // 24: pomona.v1.ReserveBudgetRequest
-	(*ReserveBudgetResponse)(nil),         // 25: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetRequest)(nil),           // 26: pomona.v1.CommitBudgetRequest
-	(*CommitBudgetResponse)(nil),          // 27: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsRequest)(nil),      // 28: pomona.v1.BatchTransactionsRequest
-	(*TransactionCall)(nil),               // 29: pomona.v1.TransactionCall
-	(*BatchTransactionsResponse)(nil),     // 30: pomona.v1.BatchTransactionsResponse
-	(*TransactionResult)(nil),             // 31: pomona.v1.TransactionResult
-	(*ReleaseBudgetRequest)(nil),          // 32: pomona.v1.ReleaseBudgetRequest
-	(*ReleaseBudgetResponse)(nil),         // 33: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionRequest)(nil),         // 34: pomona.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),        // 35: pomona.v1.GetTransactionResponse
-	(*GetAllowanceHistogramRequest)(nil),  // 36: pomona.v1.GetAllowanceHistogramRequest
-	(*GetAllowanceHistogramResponse)(nil), // 37: pomona.v1.GetAllowanceHistogramResponse
-	(*AllowanceHistogram)(nil),            // 38: pomona.v1.AllowanceHistogram
-	(*durationpb.Duration)(nil),           // 39: google.protobuf.Duration
-	(*Outcome)(nil),                       // 40: pomona.v1.Outcome
-	(*Error)(nil),                         // 41: pomona.v1.Error
+	(*KnownEnrollment)(nil),               // 22: pomona.v1.KnownEnrollment
+	(*GetEnrollmentResponse)(nil),         // 23: pomona.v1.GetEnrollmentResponse
+	(*PatientSelection)(nil),              // 24: pomona.v1.PatientSelection
+	(*ReserveBudgetRequest)(nil),          // 25: pomona.v1.ReserveBudgetRequest
+	(*ReserveBudgetResponse)(nil),         // 26: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetRequest)(nil),           // 27: pomona.v1.CommitBudgetRequest
+	(*CommitBudgetResponse)(nil),          // 28: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsRequest)(nil),      // 29: pomona.v1.BatchTransactionsRequest
+	(*TransactionCall)(nil),               // 30: pomona.v1.TransactionCall
+	(*BatchTransactionsResponse)(nil),     // 31: pomona.v1.BatchTransactionsResponse
+	(*TransactionResult)(nil),             // 32: pomona.v1.TransactionResult
+	(*ReleaseBudgetRequest)(nil),          // 33: pomona.v1.ReleaseBudgetRequest
+	(*ReleaseBudgetResponse)(nil),         // 34: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionRequest)(nil),         // 35: pomona.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),        // 36: pomona.v1.GetTransactionResponse
+	(*GetAllowanceHistogramRequest)(nil),  // 37: pomona.v1.GetAllowanceHistogramRequest
+	(*GetAllowanceHistogramResponse)(nil), // 38: pomona.v1.GetAllowanceHistogramResponse
+	(*AllowanceHistogram)(nil),            // 39: pomona.v1.AllowanceHistogram
+	(*durationpb.Duration)(nil),           // 40: google.protobuf.Duration
+	(*Outcome)(nil),                       // 41: pomona.v1.Outcome
+	(*Error)(nil),                         // 42: pomona.v1.Error
 }
 var file_pomona_v1_budget_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.CreatePolicyResponse.policy:type_name -> pomona.v1.Policy
@@ -2932,28 +3010,29 @@ var file_pomona_v1_budget_proto_depIdxs = []int32{
 	17, // 4: pomona.v1.GetBudgetResponse.statement:type_name -> pomona.v1.Statement
 	16, // 5: pomona.v1.GetBudgetResponse.merge:type_name -> pomona.v1.MergeSummary
 	18, // 6: pomona.v1.Statement.studies:type_name -> pomona.v1.StudySpend
-	23, // 7: pomona.v1.ReserveBudgetRequest.patients:type_name -> pomona.v1.PatientSelection
-	1,  // 8: pomona.v1.ReserveBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
-	39, // 9: pomona.v1.ReserveBudgetRequest.timeout:type_name -> google.protobuf.Duration
-	40, // 10: pomona.v1.ReserveBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	23, // 11: pomona.v1.CommitBudgetRequest.uncharged_patients:type_name -> pomona.v1.PatientSelection
-	1,  // 12: pomona.v1.CommitBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
-	40, // 13: pomona.v1.CommitBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	29, // 14: pomona.v1.BatchTransactionsRequest.calls:type_name -> pomona.v1.TransactionCall
-	24, // 15: pomona.v1.TransactionCall.reserve:type_name -> pomona.v1.ReserveBudgetRequest
-	26, // 16: pomona.v1.TransactionCall.commit:type_name -> pomona.v1.CommitBudgetRequest
-	31, // 17: pomona.v1.BatchTransactionsResponse.results:type_name -> pomona.v1.TransactionResult
-	25, // 18: pomona.v1.TransactionResult.reserve:type_name -> pomona.v1.ReserveBudgetResponse
-	27, // 19: pomona.v1.TransactionResult.commit:type_name -> pomona.v1.CommitBudgetResponse
-	41, // 20: pomona.v1.TransactionResult.error:type_name -> pomona.v1.Error
-	40, // 21: pomona.v1.ReleaseBudgetResponse.transaction:type_name -> pomona.v1.Outcome
-	40, // 22: pomona.v1.GetTransactionResponse.transaction:type_name -> pomona.v1.Outcome
-	38, // 23: pomona.v1.GetAllowanceHistogramResponse.histograms:type_name -> pomona.v1.AllowanceHistogram
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	22, // 7: pomona.v1.GetEnrollmentRequest.further_hospitals:type_name -> pomona.v1.KnownEnrollment
+	24, // 8: pomona.v1.ReserveBudgetRequest.patients:type_name -> pomona.v1.PatientSelection
+	1,  // 9: pomona.v1.ReserveBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
+	40, // 10: pomona.v1.ReserveBudgetRequest.timeout:type_name -> google.protobuf.Duration
+	41, // 11: pomona.v1.ReserveBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	24, // 12: pomona.v1.CommitBudgetRequest.uncharged_patients:type_name -> pomona.v1.PatientSelection
+	1,  // 13: pomona.v1.CommitBudgetRequest.mechanism:type_name -> pomona.v1.Mechanism
+	41, // 14: pomona.v1.CommitBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	30, // 15: pomona.v1.BatchTransactionsRequest.calls:type_name -> pomona.v1.TransactionCall
+	25, // 16: pomona.v1.TransactionCall.reserve:type_name -> pomona.v1.ReserveBudgetRequest
+	27, // 17: pomona.v1.TransactionCall.commit:type_name -> pomona.v1.CommitBudgetRequest
+	32, // 18: pomona.v1.BatchTransactionsResponse.results:type_name -> pomona.v1.TransactionResult
+	26, // 19: pomona.v1.TransactionResult.reserve:type_name -> pomona.v1.ReserveBudgetResponse
+	28, // 20: pomona.v1.TransactionResult.commit:type_name -> pomona.v1.CommitBudgetResponse
+	42, // 21: pomona.v1.TransactionResult.error:type_name -> pomona.v1.Error
+	41, // 22: pomona.v1.ReleaseBudgetResponse.transaction:type_name -> pomona.v1.Outcome
+	41, // 23: pomona.v1.GetTransactionResponse.transaction:type_name -> pomona.v1.Outcome
+	39, // 24: pomona.v1.GetAllowanceHistogramResponse.histograms:type_name -> pomona.v1.AllowanceHistogram
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_budget_proto_init() }
@@ -2969,15 +3048,15 @@ func file_pomona_v1_budget_proto_init() {
 	}
 	file_pomona_v1_budget_proto_msgTypes[4].OneofWrappers = []any{}
 	file_pomona_v1_budget_proto_msgTypes[8].OneofWrappers = []any{}
-	file_pomona_v1_budget_proto_msgTypes[23].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[24].OneofWrappers = []any{
 		(*PatientSelection_Tokens)(nil),
 		(*PatientSelection_PatientSet)(nil),
 	}
-	file_pomona_v1_budget_proto_msgTypes[29].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[30].OneofWrappers = []any{
 		(*TransactionCall_Reserve)(nil),
 		(*TransactionCall_Commit)(nil),
 	}
-	file_pomona_v1_budget_proto_msgTypes[31].OneofWrappers = []any{
+	file_pomona_v1_budget_proto_msgTypes[32].OneofWrappers = []any{
 		(*TransactionResult_Reserve)(nil),
 		(*TransactionResult_Commit)(nil),
 		(*TransactionResult_Error)(nil),
@@ -2988,7 +3067,7 @@ func file_pomona_v1_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_budget_proto_rawDesc), len(file_pomona_v1_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,12 +24,13 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x17pomona/v1/project.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x96%\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/bundle.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x17pomona/v1/project.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x17pomona/v1/staging.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x87(\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
 	"\fGetReadiness\x12\x1e.pomona.v1.GetReadinessRequest\x1a\x1f.pomona.v1.GetReadinessResponse\x12L\n" +
-	"\vUpdateNodes\x12\x1d.pomona.v1.UpdateNodesRequest\x1a\x1e.pomona.v1.UpdateNodesResponse\x12I\n" +
+	"\vUpdateNodes\x12\x1d.pomona.v1.UpdateNodesRequest\x1a\x1e.pomona.v1.UpdateNodesResponse\x12^\n" +
+	"\x11AddDecisionGroups\x12#.pomona.v1.AddDecisionGroupsRequest\x1a$.pomona.v1.AddDecisionGroupsResponse\x12I\n" +
 	"\n" +
 	"ExcuseNode\x12\x1c.pomona.v1.ExcuseNodeRequest\x1a\x1d.pomona.v1.ExcuseNodeResponse\x12R\n" +
 	"\rUpdateArchive\x12\x1f.pomona.v1.UpdateArchiveRequest\x1a .pomona.v1.UpdateArchiveResponse\x12L\n" +
@@ -63,11 +64,14 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\fListProjects\x12\x1e.pomona.v1.ListProjectsRequest\x1a\x1f.pomona.v1.ListProjectsResponse\x12I\n" +
 	"\n" +
 	"GetProject\x12\x1c.pomona.v1.GetProjectRequest\x1a\x1d.pomona.v1.GetProjectResponse\x12L\n" +
-	"\vCreateStudy\x12\x1d.pomona.v1.CreateStudyRequest\x1a\x1e.pomona.v1.CreateStudyResponse\x12C\n" +
-	"\bGetStudy\x12\x1a.pomona.v1.GetStudyRequest\x1a\x1b.pomona.v1.GetStudyResponse\x12R\n" +
+	"\vCreateStudy\x12\x1d.pomona.v1.CreateStudyRequest\x1a\x1e.pomona.v1.CreateStudyResponse\x12d\n" +
+	"\x13StageInitialWeights\x12%.pomona.v1.StageInitialWeightsRequest\x1a&.pomona.v1.StageInitialWeightsResponse\x12C\n" +
+	"\bGetStudy\x12\x1a.pomona.v1.GetStudyRequest\x1a\x1b.pomona.v1.GetStudyResponse\x12F\n" +
+	"\tGetBundle\x12\x1b.pomona.v1.GetBundleRequest\x1a\x1c.pomona.v1.GetBundleResponse\x12R\n" +
 	"\rLocateStudies\x12\x1f.pomona.v1.LocateStudiesRequest\x1a .pomona.v1.LocateStudiesResponse\x12L\n" +
 	"\vListStudies\x12\x1d.pomona.v1.ListStudiesRequest\x1a\x1e.pomona.v1.ListStudiesResponse\x12R\n" +
-	"\rSetStudyState\x12\x1f.pomona.v1.SetStudyStateRequest\x1a .pomona.v1.SetStudyStateResponse\x12O\n" +
+	"\rSetStudyState\x12\x1f.pomona.v1.SetStudyStateRequest\x1a .pomona.v1.SetStudyStateResponse\x12L\n" +
+	"\vUpdateStudy\x12\x1d.pomona.v1.UpdateStudyRequest\x1a\x1e.pomona.v1.UpdateStudyResponse\x12O\n" +
 	"\fListAttempts\x12\x1e.pomona.v1.ListAttemptsRequest\x1a\x1f.pomona.v1.ListAttemptsResponse\x12C\n" +
 	"\bGetModel\x12\x1a.pomona.v1.GetModelRequest\x1a\x1b.pomona.v1.GetModelResponse\x12I\n" +
 	"\n" +
@@ -83,8 +87,8 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"RenewLease\x12\x1c.pomona.v1.RenewLeaseRequest\x1a\x1d.pomona.v1.RenewLeaseResponse\x12L\n" +
 	"\vOpenAttempt\x12\x1d.pomona.v1.OpenAttemptRequest\x1a\x1e.pomona.v1.OpenAttemptResponse\x12U\n" +
 	"\x0eReserveAttempt\x12 .pomona.v1.ReserveAttemptRequest\x1a!.pomona.v1.ReserveAttemptResponse\x12O\n" +
-	"\fAbortAttempt\x12\x1e.pomona.v1.AbortAttemptRequest\x1a\x1f.pomona.v1.AbortAttemptResponse\x12C\n" +
-	"\bStageSum\x12\x1a.pomona.v1.StageSumRequest\x1a\x1b.pomona.v1.StageSumResponse\x12R\n" +
+	"\fAbortAttempt\x12\x1e.pomona.v1.AbortAttemptRequest\x1a\x1f.pomona.v1.AbortAttemptResponse\x12X\n" +
+	"\x0fStageRoundValue\x12!.pomona.v1.StageRoundValueRequest\x1a\".pomona.v1.StageRoundValueResponse\x12R\n" +
 	"\rCommitAttempt\x12\x1f.pomona.v1.CommitAttemptRequest\x1a .pomona.v1.CommitAttemptResponse\x12^\n" +
 	"\x11GetCommittedRound\x12#.pomona.v1.GetCommittedRoundRequest\x1a$.pomona.v1.GetCommittedRoundResponse\x12O\n" +
 	"\fReleaseModel\x12\x1e.pomona.v1.ReleaseModelRequest\x1a\x1f.pomona.v1.ReleaseModelResponse\x12F\n" +
@@ -95,234 +99,250 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),              // 1: pomona.v1.GetStatusRequest
 	(*GetReadinessRequest)(nil),           // 2: pomona.v1.GetReadinessRequest
 	(*UpdateNodesRequest)(nil),            // 3: pomona.v1.UpdateNodesRequest
-	(*ExcuseNodeRequest)(nil),             // 4: pomona.v1.ExcuseNodeRequest
-	(*UpdateArchiveRequest)(nil),          // 5: pomona.v1.UpdateArchiveRequest
-	(*GetManifestRequest)(nil),            // 6: pomona.v1.GetManifestRequest
-	(*PublishManifestRequest)(nil),        // 7: pomona.v1.PublishManifestRequest
-	(*CreatePolicyRequest)(nil),           // 8: pomona.v1.CreatePolicyRequest
-	(*UpdatePolicyRequest)(nil),           // 9: pomona.v1.UpdatePolicyRequest
-	(*ListPoliciesRequest)(nil),           // 10: pomona.v1.ListPoliciesRequest
-	(*EnrollPatientsRequest)(nil),         // 11: pomona.v1.EnrollPatientsRequest
-	(*ResolvePatientsRequest)(nil),        // 12: pomona.v1.ResolvePatientsRequest
-	(*WithdrawConsentRequest)(nil),        // 13: pomona.v1.WithdrawConsentRequest
-	(*WithdrawPatientsRequest)(nil),       // 14: pomona.v1.WithdrawPatientsRequest
-	(*MergePatientsRequest)(nil),          // 15: pomona.v1.MergePatientsRequest
-	(*GetPriorSpendRequest)(nil),          // 16: pomona.v1.GetPriorSpendRequest
-	(*CorrectPriorSpendRequest)(nil),      // 17: pomona.v1.CorrectPriorSpendRequest
-	(*ListPriorSpendReviewsRequest)(nil),  // 18: pomona.v1.ListPriorSpendReviewsRequest
-	(*GetBudgetRequest)(nil),              // 19: pomona.v1.GetBudgetRequest
-	(*ListBudgetsRequest)(nil),            // 20: pomona.v1.ListBudgetsRequest
-	(*ListHospitalBudgetsRequest)(nil),    // 21: pomona.v1.ListHospitalBudgetsRequest
-	(*GetPatientPoliciesRequest)(nil),     // 22: pomona.v1.GetPatientPoliciesRequest
-	(*GetUploadChargeRequest)(nil),        // 23: pomona.v1.GetUploadChargeRequest
-	(*GetAllowanceHistogramRequest)(nil),  // 24: pomona.v1.GetAllowanceHistogramRequest
-	(*GetEnrollmentRequest)(nil),          // 25: pomona.v1.GetEnrollmentRequest
-	(*ReserveBudgetRequest)(nil),          // 26: pomona.v1.ReserveBudgetRequest
-	(*CommitBudgetRequest)(nil),           // 27: pomona.v1.CommitBudgetRequest
-	(*BatchTransactionsRequest)(nil),      // 28: pomona.v1.BatchTransactionsRequest
-	(*ReleaseBudgetRequest)(nil),          // 29: pomona.v1.ReleaseBudgetRequest
-	(*GetTransactionRequest)(nil),         // 30: pomona.v1.GetTransactionRequest
-	(*CreateProjectRequest)(nil),          // 31: pomona.v1.CreateProjectRequest
-	(*UpdateProjectRequest)(nil),          // 32: pomona.v1.UpdateProjectRequest
-	(*ListProjectsRequest)(nil),           // 33: pomona.v1.ListProjectsRequest
-	(*GetProjectRequest)(nil),             // 34: pomona.v1.GetProjectRequest
-	(*CreateStudyRequest)(nil),            // 35: pomona.v1.CreateStudyRequest
-	(*GetStudyRequest)(nil),               // 36: pomona.v1.GetStudyRequest
-	(*LocateStudiesRequest)(nil),          // 37: pomona.v1.LocateStudiesRequest
-	(*ListStudiesRequest)(nil),            // 38: pomona.v1.ListStudiesRequest
-	(*SetStudyStateRequest)(nil),          // 39: pomona.v1.SetStudyStateRequest
-	(*ListAttemptsRequest)(nil),           // 40: pomona.v1.ListAttemptsRequest
-	(*GetModelRequest)(nil),               // 41: pomona.v1.GetModelRequest
-	(*BatchReadsRequest)(nil),             // 42: pomona.v1.BatchReadsRequest
-	(*ListModelsRequest)(nil),             // 43: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 44: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 45: pomona.v1.ListAuditRecordsRequest
-	(*ListAccessRecordsRequest)(nil),      // 46: pomona.v1.ListAccessRecordsRequest
-	(*GetReceiptRequest)(nil),             // 47: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 48: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 49: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 50: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 51: pomona.v1.AbortAttemptRequest
-	(*StageSumRequest)(nil),               // 52: pomona.v1.StageSumRequest
-	(*CommitAttemptRequest)(nil),          // 53: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 54: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 55: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 56: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 57: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 58: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 59: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 60: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeResponse)(nil),            // 61: pomona.v1.ExcuseNodeResponse
-	(*UpdateArchiveResponse)(nil),         // 62: pomona.v1.UpdateArchiveResponse
-	(*GetManifestResponse)(nil),           // 63: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 64: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 65: pomona.v1.CreatePolicyResponse
-	(*UpdatePolicyResponse)(nil),          // 66: pomona.v1.UpdatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 67: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 68: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 69: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 70: pomona.v1.WithdrawConsentResponse
-	(*WithdrawPatientsResponse)(nil),      // 71: pomona.v1.WithdrawPatientsResponse
-	(*MergePatientsResponse)(nil),         // 72: pomona.v1.MergePatientsResponse
-	(*GetPriorSpendResponse)(nil),         // 73: pomona.v1.GetPriorSpendResponse
-	(*CorrectPriorSpendResponse)(nil),     // 74: pomona.v1.CorrectPriorSpendResponse
-	(*ListPriorSpendReviewsResponse)(nil), // 75: pomona.v1.ListPriorSpendReviewsResponse
-	(*GetBudgetResponse)(nil),             // 76: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 77: pomona.v1.ListBudgetsResponse
-	(*ListHospitalBudgetsResponse)(nil),   // 78: pomona.v1.ListHospitalBudgetsResponse
-	(*GetPatientPoliciesResponse)(nil),    // 79: pomona.v1.GetPatientPoliciesResponse
-	(*GetUploadChargeResponse)(nil),       // 80: pomona.v1.GetUploadChargeResponse
-	(*GetAllowanceHistogramResponse)(nil), // 81: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 82: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 83: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 84: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 85: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 86: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 87: pomona.v1.GetTransactionResponse
-	(*CreateProjectResponse)(nil),         // 88: pomona.v1.CreateProjectResponse
-	(*UpdateProjectResponse)(nil),         // 89: pomona.v1.UpdateProjectResponse
-	(*ListProjectsResponse)(nil),          // 90: pomona.v1.ListProjectsResponse
-	(*GetProjectResponse)(nil),            // 91: pomona.v1.GetProjectResponse
-	(*CreateStudyResponse)(nil),           // 92: pomona.v1.CreateStudyResponse
-	(*GetStudyResponse)(nil),              // 93: pomona.v1.GetStudyResponse
-	(*LocateStudiesResponse)(nil),         // 94: pomona.v1.LocateStudiesResponse
-	(*ListStudiesResponse)(nil),           // 95: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 96: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsResponse)(nil),          // 97: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 98: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 99: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 100: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 101: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 102: pomona.v1.ListAuditRecordsResponse
-	(*ListAccessRecordsResponse)(nil),     // 103: pomona.v1.ListAccessRecordsResponse
-	(*GetReceiptResponse)(nil),            // 104: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 105: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 106: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 107: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 108: pomona.v1.AbortAttemptResponse
-	(*StageSumResponse)(nil),              // 109: pomona.v1.StageSumResponse
-	(*CommitAttemptResponse)(nil),         // 110: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 111: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 112: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 113: pomona.v1.FailRoundResponse
+	(*AddDecisionGroupsRequest)(nil),      // 4: pomona.v1.AddDecisionGroupsRequest
+	(*ExcuseNodeRequest)(nil),             // 5: pomona.v1.ExcuseNodeRequest
+	(*UpdateArchiveRequest)(nil),          // 6: pomona.v1.UpdateArchiveRequest
+	(*GetManifestRequest)(nil),            // 7: pomona.v1.GetManifestRequest
+	(*PublishManifestRequest)(nil),        // 8: pomona.v1.PublishManifestRequest
+	(*CreatePolicyRequest)(nil),           // 9: pomona.v1.CreatePolicyRequest
+	(*UpdatePolicyRequest)(nil),           // 10: pomona.v1.UpdatePolicyRequest
+	(*ListPoliciesRequest)(nil),           // 11: pomona.v1.ListPoliciesRequest
+	(*EnrollPatientsRequest)(nil),         // 12: pomona.v1.EnrollPatientsRequest
+	(*ResolvePatientsRequest)(nil),        // 13: pomona.v1.ResolvePatientsRequest
+	(*WithdrawConsentRequest)(nil),        // 14: pomona.v1.WithdrawConsentRequest
+	(*WithdrawPatientsRequest)(nil),       // 15: pomona.v1.WithdrawPatientsRequest
+	(*MergePatientsRequest)(nil),          // 16: pomona.v1.MergePatientsRequest
+	(*GetPriorSpendRequest)(nil),          // 17: pomona.v1.GetPriorSpendRequest
+	(*CorrectPriorSpendRequest)(nil),      // 18: pomona.v1.CorrectPriorSpendRequest
+	(*ListPriorSpendReviewsRequest)(nil),  // 19: pomona.v1.ListPriorSpendReviewsRequest
+	(*GetBudgetRequest)(nil),              // 20: pomona.v1.GetBudgetRequest
+	(*ListBudgetsRequest)(nil),            // 21: pomona.v1.ListBudgetsRequest
+	(*ListHospitalBudgetsRequest)(nil),    // 22: pomona.v1.ListHospitalBudgetsRequest
+	(*GetPatientPoliciesRequest)(nil),     // 23: pomona.v1.GetPatientPoliciesRequest
+	(*GetUploadChargeRequest)(nil),        // 24: pomona.v1.GetUploadChargeRequest
+	(*GetAllowanceHistogramRequest)(nil),  // 25: pomona.v1.GetAllowanceHistogramRequest
+	(*GetEnrollmentRequest)(nil),          // 26: pomona.v1.GetEnrollmentRequest
+	(*ReserveBudgetRequest)(nil),          // 27: pomona.v1.ReserveBudgetRequest
+	(*CommitBudgetRequest)(nil),           // 28: pomona.v1.CommitBudgetRequest
+	(*BatchTransactionsRequest)(nil),      // 29: pomona.v1.BatchTransactionsRequest
+	(*ReleaseBudgetRequest)(nil),          // 30: pomona.v1.ReleaseBudgetRequest
+	(*GetTransactionRequest)(nil),         // 31: pomona.v1.GetTransactionRequest
+	(*CreateProjectRequest)(nil),          // 32: pomona.v1.CreateProjectRequest
+	(*UpdateProjectRequest)(nil),          // 33: pomona.v1.UpdateProjectRequest
+	(*ListProjectsRequest)(nil),           // 34: pomona.v1.ListProjectsRequest
+	(*GetProjectRequest)(nil),             // 35: pomona.v1.GetProjectRequest
+	(*CreateStudyRequest)(nil),            // 36: pomona.v1.CreateStudyRequest
+	(*StageInitialWeightsRequest)(nil),    // 37: pomona.v1.StageInitialWeightsRequest
+	(*GetStudyRequest)(nil),               // 38: pomona.v1.GetStudyRequest
+	(*GetBundleRequest)(nil),              // 39: pomona.v1.GetBundleRequest
+	(*LocateStudiesRequest)(nil),          // 40: pomona.v1.LocateStudiesRequest
+	(*ListStudiesRequest)(nil),            // 41: pomona.v1.ListStudiesRequest
+	(*SetStudyStateRequest)(nil),          // 42: pomona.v1.SetStudyStateRequest
+	(*UpdateStudyRequest)(nil),            // 43: pomona.v1.UpdateStudyRequest
+	(*ListAttemptsRequest)(nil),           // 44: pomona.v1.ListAttemptsRequest
+	(*GetModelRequest)(nil),               // 45: pomona.v1.GetModelRequest
+	(*BatchReadsRequest)(nil),             // 46: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 47: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 48: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 49: pomona.v1.ListAuditRecordsRequest
+	(*ListAccessRecordsRequest)(nil),      // 50: pomona.v1.ListAccessRecordsRequest
+	(*GetReceiptRequest)(nil),             // 51: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 52: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 53: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 54: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 55: pomona.v1.AbortAttemptRequest
+	(*StageRoundValueRequest)(nil),        // 56: pomona.v1.StageRoundValueRequest
+	(*CommitAttemptRequest)(nil),          // 57: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 58: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 59: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 60: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 61: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 62: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 63: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 64: pomona.v1.UpdateNodesResponse
+	(*AddDecisionGroupsResponse)(nil),     // 65: pomona.v1.AddDecisionGroupsResponse
+	(*ExcuseNodeResponse)(nil),            // 66: pomona.v1.ExcuseNodeResponse
+	(*UpdateArchiveResponse)(nil),         // 67: pomona.v1.UpdateArchiveResponse
+	(*GetManifestResponse)(nil),           // 68: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 69: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 70: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 71: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 72: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 73: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 74: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 75: pomona.v1.WithdrawConsentResponse
+	(*WithdrawPatientsResponse)(nil),      // 76: pomona.v1.WithdrawPatientsResponse
+	(*MergePatientsResponse)(nil),         // 77: pomona.v1.MergePatientsResponse
+	(*GetPriorSpendResponse)(nil),         // 78: pomona.v1.GetPriorSpendResponse
+	(*CorrectPriorSpendResponse)(nil),     // 79: pomona.v1.CorrectPriorSpendResponse
+	(*ListPriorSpendReviewsResponse)(nil), // 80: pomona.v1.ListPriorSpendReviewsResponse
+	(*GetBudgetResponse)(nil),             // 81: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 82: pomona.v1.ListBudgetsResponse
+	(*ListHospitalBudgetsResponse)(nil),   // 83: pomona.v1.ListHospitalBudgetsResponse
+	(*GetPatientPoliciesResponse)(nil),    // 84: pomona.v1.GetPatientPoliciesResponse
+	(*GetUploadChargeResponse)(nil),       // 85: pomona.v1.GetUploadChargeResponse
+	(*GetAllowanceHistogramResponse)(nil), // 86: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 87: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 88: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 89: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 90: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 91: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 92: pomona.v1.GetTransactionResponse
+	(*CreateProjectResponse)(nil),         // 93: pomona.v1.CreateProjectResponse
+	(*UpdateProjectResponse)(nil),         // 94: pomona.v1.UpdateProjectResponse
+	(*ListProjectsResponse)(nil),          // 95: pomona.v1.ListProjectsResponse
+	(*GetProjectResponse)(nil),            // 96: pomona.v1.GetProjectResponse
+	(*CreateStudyResponse)(nil),           // 97: pomona.v1.CreateStudyResponse
+	(*StageInitialWeightsResponse)(nil),   // 98: pomona.v1.StageInitialWeightsResponse
+	(*GetStudyResponse)(nil),              // 99: pomona.v1.GetStudyResponse
+	(*GetBundleResponse)(nil),             // 100: pomona.v1.GetBundleResponse
+	(*LocateStudiesResponse)(nil),         // 101: pomona.v1.LocateStudiesResponse
+	(*ListStudiesResponse)(nil),           // 102: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 103: pomona.v1.SetStudyStateResponse
+	(*UpdateStudyResponse)(nil),           // 104: pomona.v1.UpdateStudyResponse
+	(*ListAttemptsResponse)(nil),          // 105: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 106: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 107: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 108: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 109: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 110: pomona.v1.ListAuditRecordsResponse
+	(*ListAccessRecordsResponse)(nil),     // 111: pomona.v1.ListAccessRecordsResponse
+	(*GetReceiptResponse)(nil),            // 112: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 113: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 114: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 115: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 116: pomona.v1.AbortAttemptResponse
+	(*StageRoundValueResponse)(nil),       // 117: pomona.v1.StageRoundValueResponse
+	(*CommitAttemptResponse)(nil),         // 118: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 119: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 120: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 121: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,   // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
 	1,   // 1: pomona.v1.LedgerService.GetStatus:input_type -> pomona.v1.GetStatusRequest
 	2,   // 2: pomona.v1.LedgerService.GetReadiness:input_type -> pomona.v1.GetReadinessRequest
 	3,   // 3: pomona.v1.LedgerService.UpdateNodes:input_type -> pomona.v1.UpdateNodesRequest
-	4,   // 4: pomona.v1.LedgerService.ExcuseNode:input_type -> pomona.v1.ExcuseNodeRequest
-	5,   // 5: pomona.v1.LedgerService.UpdateArchive:input_type -> pomona.v1.UpdateArchiveRequest
-	6,   // 6: pomona.v1.LedgerService.GetManifest:input_type -> pomona.v1.GetManifestRequest
-	7,   // 7: pomona.v1.LedgerService.PublishManifest:input_type -> pomona.v1.PublishManifestRequest
-	8,   // 8: pomona.v1.LedgerService.CreatePolicy:input_type -> pomona.v1.CreatePolicyRequest
-	9,   // 9: pomona.v1.LedgerService.UpdatePolicy:input_type -> pomona.v1.UpdatePolicyRequest
-	10,  // 10: pomona.v1.LedgerService.ListPolicies:input_type -> pomona.v1.ListPoliciesRequest
-	11,  // 11: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
-	12,  // 12: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
-	13,  // 13: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
-	14,  // 14: pomona.v1.LedgerService.WithdrawPatients:input_type -> pomona.v1.WithdrawPatientsRequest
-	15,  // 15: pomona.v1.LedgerService.MergePatients:input_type -> pomona.v1.MergePatientsRequest
-	16,  // 16: pomona.v1.LedgerService.GetPriorSpend:input_type -> pomona.v1.GetPriorSpendRequest
-	17,  // 17: pomona.v1.LedgerService.CorrectPriorSpend:input_type -> pomona.v1.CorrectPriorSpendRequest
-	18,  // 18: pomona.v1.LedgerService.ListPriorSpendReviews:input_type -> pomona.v1.ListPriorSpendReviewsRequest
-	19,  // 19: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
-	20,  // 20: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
-	21,  // 21: pomona.v1.LedgerService.ListHospitalBudgets:input_type -> pomona.v1.ListHospitalBudgetsRequest
-	22,  // 22: pomona.v1.LedgerService.GetPatientPolicies:input_type -> pomona.v1.GetPatientPoliciesRequest
-	23,  // 23: pomona.v1.LedgerService.GetUploadCharge:input_type -> pomona.v1.GetUploadChargeRequest
-	24,  // 24: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
-	25,  // 25: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
-	26,  // 26: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
-	27,  // 27: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
-	28,  // 28: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
-	29,  // 29: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
-	30,  // 30: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
-	31,  // 31: pomona.v1.LedgerService.CreateProject:input_type -> pomona.v1.CreateProjectRequest
-	32,  // 32: pomona.v1.LedgerService.UpdateProject:input_type -> pomona.v1.UpdateProjectRequest
-	33,  // 33: pomona.v1.LedgerService.ListProjects:input_type -> pomona.v1.ListProjectsRequest
-	34,  // 34: pomona.v1.LedgerService.GetProject:input_type -> pomona.v1.GetProjectRequest
-	35,  // 35: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
-	36,  // 36: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
-	37,  // 37: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
-	38,  // 38: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
-	39,  // 39: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
-	40,  // 40: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
-	41,  // 41: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	42,  // 42: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
-	43,  // 43: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	44,  // 44: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	45,  // 45: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	46,  // 46: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
-	47,  // 47: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	48,  // 48: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	49,  // 49: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	50,  // 50: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	51,  // 51: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	52,  // 52: pomona.v1.LedgerService.StageSum:input_type -> pomona.v1.StageSumRequest
-	53,  // 53: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	54,  // 54: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	55,  // 55: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	56,  // 56: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	57,  // 57: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	58,  // 58: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	59,  // 59: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	60,  // 60: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	61,  // 61: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	62,  // 62: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
-	63,  // 63: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	64,  // 64: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	65,  // 65: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	66,  // 66: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
-	67,  // 67: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	68,  // 68: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	69,  // 69: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	70,  // 70: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	71,  // 71: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
-	72,  // 72: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
-	73,  // 73: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
-	74,  // 74: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
-	75,  // 75: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
-	76,  // 76: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	77,  // 77: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	78,  // 78: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
-	79,  // 79: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
-	80,  // 80: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
-	81,  // 81: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	82,  // 82: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	83,  // 83: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	84,  // 84: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	85,  // 85: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	86,  // 86: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	87,  // 87: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	88,  // 88: pomona.v1.LedgerService.CreateProject:output_type -> pomona.v1.CreateProjectResponse
-	89,  // 89: pomona.v1.LedgerService.UpdateProject:output_type -> pomona.v1.UpdateProjectResponse
-	90,  // 90: pomona.v1.LedgerService.ListProjects:output_type -> pomona.v1.ListProjectsResponse
-	91,  // 91: pomona.v1.LedgerService.GetProject:output_type -> pomona.v1.GetProjectResponse
-	92,  // 92: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	93,  // 93: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	94,  // 94: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
-	95,  // 95: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	96,  // 96: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	97,  // 97: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	98,  // 98: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	99,  // 99: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	100, // 100: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	101, // 101: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	102, // 102: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	103, // 103: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
-	104, // 104: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	105, // 105: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	106, // 106: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	107, // 107: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	108, // 108: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	109, // 109: pomona.v1.LedgerService.StageSum:output_type -> pomona.v1.StageSumResponse
-	110, // 110: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	111, // 111: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	112, // 112: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	113, // 113: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	57,  // [57:114] is the sub-list for method output_type
-	0,   // [0:57] is the sub-list for method input_type
+	4,   // 4: pomona.v1.LedgerService.AddDecisionGroups:input_type -> pomona.v1.AddDecisionGroupsRequest
+	5,   // 5: pomona.v1.LedgerService.ExcuseNode:input_type -> pomona.v1.ExcuseNodeRequest
+	6,   // 6: pomona.v1.LedgerService.UpdateArchive:input_type -> pomona.v1.UpdateArchiveRequest
+	7,   // 7: pomona.v1.LedgerService.GetManifest:input_type -> pomona.v1.GetManifestRequest
+	8,   // 8: pomona.v1.LedgerService.PublishManifest:input_type -> pomona.v1.PublishManifestRequest
+	9,   // 9: pomona.v1.LedgerService.CreatePolicy:input_type -> pomona.v1.CreatePolicyRequest
+	10,  // 10: pomona.v1.LedgerService.UpdatePolicy:input_type -> pomona.v1.UpdatePolicyRequest
+	11,  // 11: pomona.v1.LedgerService.ListPolicies:input_type -> pomona.v1.ListPoliciesRequest
+	12,  // 12: pomona.v1.LedgerService.EnrollPatients:input_type -> pomona.v1.EnrollPatientsRequest
+	13,  // 13: pomona.v1.LedgerService.ResolvePatients:input_type -> pomona.v1.ResolvePatientsRequest
+	14,  // 14: pomona.v1.LedgerService.WithdrawConsent:input_type -> pomona.v1.WithdrawConsentRequest
+	15,  // 15: pomona.v1.LedgerService.WithdrawPatients:input_type -> pomona.v1.WithdrawPatientsRequest
+	16,  // 16: pomona.v1.LedgerService.MergePatients:input_type -> pomona.v1.MergePatientsRequest
+	17,  // 17: pomona.v1.LedgerService.GetPriorSpend:input_type -> pomona.v1.GetPriorSpendRequest
+	18,  // 18: pomona.v1.LedgerService.CorrectPriorSpend:input_type -> pomona.v1.CorrectPriorSpendRequest
+	19,  // 19: pomona.v1.LedgerService.ListPriorSpendReviews:input_type -> pomona.v1.ListPriorSpendReviewsRequest
+	20,  // 20: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
+	21,  // 21: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
+	22,  // 22: pomona.v1.LedgerService.ListHospitalBudgets:input_type -> pomona.v1.ListHospitalBudgetsRequest
+	23,  // 23: pomona.v1.LedgerService.GetPatientPolicies:input_type -> pomona.v1.GetPatientPoliciesRequest
+	24,  // 24: pomona.v1.LedgerService.GetUploadCharge:input_type -> pomona.v1.GetUploadChargeRequest
+	25,  // 25: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
+	26,  // 26: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
+	27,  // 27: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
+	28,  // 28: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
+	29,  // 29: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
+	30,  // 30: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
+	31,  // 31: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
+	32,  // 32: pomona.v1.LedgerService.CreateProject:input_type -> pomona.v1.CreateProjectRequest
+	33,  // 33: pomona.v1.LedgerService.UpdateProject:input_type -> pomona.v1.UpdateProjectRequest
+	34,  // 34: pomona.v1.LedgerService.ListProjects:input_type -> pomona.v1.ListProjectsRequest
+	35,  // 35: pomona.v1.LedgerService.GetProject:input_type -> pomona.v1.GetProjectRequest
+	36,  // 36: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
+	37,  // 37: pomona.v1.LedgerService.StageInitialWeights:input_type -> pomona.v1.StageInitialWeightsRequest
+	38,  // 38: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
+	39,  // 39: pomona.v1.LedgerService.GetBundle:input_type -> pomona.v1.GetBundleRequest
+	40,  // 40: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
+	41,  // 41: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
+	42,  // 42: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
+	43,  // 43: pomona.v1.LedgerService.UpdateStudy:input_type -> pomona.v1.UpdateStudyRequest
+	44,  // 44: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
+	45,  // 45: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
+	46,  // 46: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	47,  // 47: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	48,  // 48: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	49,  // 49: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	50,  // 50: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
+	51,  // 51: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	52,  // 52: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	53,  // 53: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	54,  // 54: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	55,  // 55: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	56,  // 56: pomona.v1.LedgerService.StageRoundValue:input_type -> pomona.v1.StageRoundValueRequest
+	57,  // 57: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	58,  // 58: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	59,  // 59: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	60,  // 60: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	61,  // 61: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	62,  // 62: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	63,  // 63: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	64,  // 64: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	65,  // 65: pomona.v1.LedgerService.AddDecisionGroups:output_type -> pomona.v1.AddDecisionGroupsResponse
+	66,  // 66: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	67,  // 67: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
+	68,  // 68: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	69,  // 69: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	70,  // 70: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	71,  // 71: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	72,  // 72: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	73,  // 73: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	74,  // 74: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	75,  // 75: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	76,  // 76: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
+	77,  // 77: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
+	78,  // 78: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
+	79,  // 79: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
+	80,  // 80: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
+	81,  // 81: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	82,  // 82: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	83,  // 83: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
+	84,  // 84: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
+	85,  // 85: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
+	86,  // 86: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	87,  // 87: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	88,  // 88: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	89,  // 89: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	90,  // 90: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	91,  // 91: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	92,  // 92: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	93,  // 93: pomona.v1.LedgerService.CreateProject:output_type -> pomona.v1.CreateProjectResponse
+	94,  // 94: pomona.v1.LedgerService.UpdateProject:output_type -> pomona.v1.UpdateProjectResponse
+	95,  // 95: pomona.v1.LedgerService.ListProjects:output_type -> pomona.v1.ListProjectsResponse
+	96,  // 96: pomona.v1.LedgerService.GetProject:output_type -> pomona.v1.GetProjectResponse
+	97,  // 97: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	98,  // 98: pomona.v1.LedgerService.StageInitialWeights:output_type -> pomona.v1.StageInitialWeightsResponse
+	99,  // 99: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	100, // 100: pomona.v1.LedgerService.GetBundle:output_type -> pomona.v1.GetBundleResponse
+	101, // 101: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
+	102, // 102: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	103, // 103: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	104, // 104: pomona.v1.LedgerService.UpdateStudy:output_type -> pomona.v1.UpdateStudyResponse
+	105, // 105: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	106, // 106: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	107, // 107: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	108, // 108: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	109, // 109: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	110, // 110: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	111, // 111: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
+	112, // 112: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	113, // 113: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	114, // 114: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	115, // 115: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	116, // 116: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	117, // 117: pomona.v1.LedgerService.StageRoundValue:output_type -> pomona.v1.StageRoundValueResponse
+	118, // 118: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	119, // 119: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	120, // 120: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	121, // 121: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	61,  // [61:122] is the sub-list for method output_type
+	0,   // [0:61] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -338,6 +358,7 @@ func file_pomona_v1_ledger_proto_init() {
 	file_pomona_v1_archive_proto_init()
 	file_pomona_v1_audit_proto_init()
 	file_pomona_v1_budget_proto_init()
+	file_pomona_v1_bundle_proto_init()
 	file_pomona_v1_health_proto_init()
 	file_pomona_v1_location_proto_init()
 	file_pomona_v1_manifest_proto_init()
@@ -347,6 +368,7 @@ func file_pomona_v1_ledger_proto_init() {
 	file_pomona_v1_project_proto_init()
 	file_pomona_v1_read_proto_init()
 	file_pomona_v1_round_proto_init()
+	file_pomona_v1_staging_proto_init()
 	file_pomona_v1_status_proto_init()
 	file_pomona_v1_study_proto_init()
 	type x struct{}

@@ -271,6 +271,98 @@ func (x *UpdateNodesResponse) GetPlacementVersion() uint64 {
 	return 0
 }
 
+// AddDecisionGroupsRequest changes nothing if the ledger has that many groups.
+type AddDecisionGroupsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new total, which must be a multiple of the present one.
+	DecisionGroupCount uint32 `protobuf:"varint,1,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *AddDecisionGroupsRequest) Reset() {
+	*x = AddDecisionGroupsRequest{}
+	mi := &file_pomona_v1_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddDecisionGroupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddDecisionGroupsRequest) ProtoMessage() {}
+
+func (x *AddDecisionGroupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddDecisionGroupsRequest.ProtoReflect.Descriptor instead.
+func (*AddDecisionGroupsRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AddDecisionGroupsRequest) GetDecisionGroupCount() uint32 {
+	if x != nil {
+		return x.DecisionGroupCount
+	}
+	return 0
+}
+
+type AddDecisionGroupsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that lists the groups. They take new studies and transactions
+	// once the status is no longer rebalancing.
+	PlacementVersion uint64 `protobuf:"varint,1,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AddDecisionGroupsResponse) Reset() {
+	*x = AddDecisionGroupsResponse{}
+	mi := &file_pomona_v1_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddDecisionGroupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddDecisionGroupsResponse) ProtoMessage() {}
+
+func (x *AddDecisionGroupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddDecisionGroupsResponse.ProtoReflect.Descriptor instead.
+func (*AddDecisionGroupsResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AddDecisionGroupsResponse) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
+}
+
 type ExcuseNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node that will never run again.
@@ -281,7 +373,7 @@ type ExcuseNodeRequest struct {
 
 func (x *ExcuseNodeRequest) Reset() {
 	*x = ExcuseNodeRequest{}
-	mi := &file_pomona_v1_node_proto_msgTypes[3]
+	mi := &file_pomona_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +385,7 @@ func (x *ExcuseNodeRequest) String() string {
 func (*ExcuseNodeRequest) ProtoMessage() {}
 
 func (x *ExcuseNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_node_proto_msgTypes[3]
+	mi := &file_pomona_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +398,7 @@ func (x *ExcuseNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcuseNodeRequest.ProtoReflect.Descriptor instead.
 func (*ExcuseNodeRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_pomona_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExcuseNodeRequest) GetNodeId() uint64 {
@@ -328,7 +420,7 @@ type ExcuseNodeResponse struct {
 
 func (x *ExcuseNodeResponse) Reset() {
 	*x = ExcuseNodeResponse{}
-	mi := &file_pomona_v1_node_proto_msgTypes[4]
+	mi := &file_pomona_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +432,7 @@ func (x *ExcuseNodeResponse) String() string {
 func (*ExcuseNodeResponse) ProtoMessage() {}
 
 func (x *ExcuseNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_node_proto_msgTypes[4]
+	mi := &file_pomona_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +445,7 @@ func (x *ExcuseNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcuseNodeResponse.ProtoReflect.Descriptor instead.
 func (*ExcuseNodeResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExcuseNodeResponse) GetInformedNodeIds() []uint64 {
@@ -388,6 +480,10 @@ const file_pomona_v1_node_proto_rawDesc = "" +
 	"\x10removed_node_ids\x18\x03 \x03(\x04R\x0eremovedNodeIds\x12!\n" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"B\n" +
 	"\x13UpdateNodesResponse\x12+\n" +
+	"\x11placement_version\x18\x01 \x01(\x04R\x10placementVersion\"L\n" +
+	"\x18AddDecisionGroupsRequest\x120\n" +
+	"\x14decision_group_count\x18\x01 \x01(\rR\x12decisionGroupCount\"H\n" +
+	"\x19AddDecisionGroupsResponse\x12+\n" +
 	"\x11placement_version\x18\x01 \x01(\x04R\x10placementVersion\",\n" +
 	"\x11ExcuseNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"r\n" +
@@ -414,14 +510,16 @@ func file_pomona_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_pomona_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_pomona_v1_node_proto_goTypes = []any{
-	(NodeState)(0),              // 0: pomona.v1.NodeState
-	(*LedgerNode)(nil),          // 1: pomona.v1.LedgerNode
-	(*UpdateNodesRequest)(nil),  // 2: pomona.v1.UpdateNodesRequest
-	(*UpdateNodesResponse)(nil), // 3: pomona.v1.UpdateNodesResponse
-	(*ExcuseNodeRequest)(nil),   // 4: pomona.v1.ExcuseNodeRequest
-	(*ExcuseNodeResponse)(nil),  // 5: pomona.v1.ExcuseNodeResponse
+	(NodeState)(0),                    // 0: pomona.v1.NodeState
+	(*LedgerNode)(nil),                // 1: pomona.v1.LedgerNode
+	(*UpdateNodesRequest)(nil),        // 2: pomona.v1.UpdateNodesRequest
+	(*UpdateNodesResponse)(nil),       // 3: pomona.v1.UpdateNodesResponse
+	(*AddDecisionGroupsRequest)(nil),  // 4: pomona.v1.AddDecisionGroupsRequest
+	(*AddDecisionGroupsResponse)(nil), // 5: pomona.v1.AddDecisionGroupsResponse
+	(*ExcuseNodeRequest)(nil),         // 6: pomona.v1.ExcuseNodeRequest
+	(*ExcuseNodeResponse)(nil),        // 7: pomona.v1.ExcuseNodeResponse
 }
 var file_pomona_v1_node_proto_depIdxs = []int32{
 	0, // 0: pomona.v1.LedgerNode.state:type_name -> pomona.v1.NodeState
@@ -444,7 +542,7 @@ func file_pomona_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_node_proto_rawDesc), len(file_pomona_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -793,13 +793,16 @@ func (x *EvaluationFigures) GetClampedLossFraction() *Estimate {
 	return nil
 }
 
-// EvaluationReport is everything that one evaluation round released.
+// EvaluationReport is everything that one evaluation or statistics round released.
 type EvaluationReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All patients first, and then the groups of group_by in its order.
 	Groups []*EvaluationGroup `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// For a binary task: the probabilities that bound the bins, from 0 to 1.
 	ScoreBinEdges []float64 `protobuf:"fixed64,2,rep,packed,name=score_bin_edges,json=scoreBinEdges,proto3" json:"score_bin_edges,omitempty"`
+	// The only field for a statistics round: its noised sum, from which the Go
+	// library and the command line compute the results and their intervals.
+	StatisticsSum []float64 `protobuf:"fixed64,3,rep,packed,name=statistics_sum,json=statisticsSum,proto3" json:"statistics_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +847,13 @@ func (x *EvaluationReport) GetGroups() []*EvaluationGroup {
 func (x *EvaluationReport) GetScoreBinEdges() []float64 {
 	if x != nil {
 		return x.ScoreBinEdges
+	}
+	return nil
+}
+
+func (x *EvaluationReport) GetStatisticsSum() []float64 {
+	if x != nil {
+		return x.StatisticsSum
 	}
 	return nil
 }
@@ -1113,10 +1123,11 @@ const file_pomona_v1_outcome_proto_rawDesc = "" +
 	"\x0epredicted_risk\x18\x06 \x01(\v2\x13.pomona.v1.EstimateR\rpredictedRisk\x125\n" +
 	"\vcalibration\x18\a \x01(\v2\x13.pomona.v1.EstimateR\vcalibration\x12>\n" +
 	"\x10clipped_fraction\x18\b \x01(\v2\x13.pomona.v1.EstimateR\x0fclippedFraction\x12G\n" +
-	"\x15clamped_loss_fraction\x18\t \x01(\v2\x13.pomona.v1.EstimateR\x13clampedLossFraction\"n\n" +
+	"\x15clamped_loss_fraction\x18\t \x01(\v2\x13.pomona.v1.EstimateR\x13clampedLossFraction\"\x95\x01\n" +
 	"\x10EvaluationReport\x122\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1a.pomona.v1.EvaluationGroupR\x06groups\x12&\n" +
-	"\x0fscore_bin_edges\x18\x02 \x03(\x01R\rscoreBinEdges\"\xcf\x01\n" +
+	"\x0fscore_bin_edges\x18\x02 \x03(\x01R\rscoreBinEdges\x12%\n" +
+	"\x0estatistics_sum\x18\x03 \x03(\x01R\rstatisticsSum\"\xcf\x01\n" +
 	"\x0fEvaluationGroup\x12\x1c\n" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x126\n" +

@@ -667,11 +667,21 @@ func (m *EvaluationReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ScoreBinEdges) > 0 {
-		for iNdEx := len(m.ScoreBinEdges) - 1; iNdEx >= 0; iNdEx-- {
-			f1 := math.Float64bits(float64(m.ScoreBinEdges[iNdEx]))
+	if len(m.StatisticsSum) > 0 {
+		for iNdEx := len(m.StatisticsSum) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float64bits(float64(m.StatisticsSum[iNdEx]))
 			i -= 8
 			binary.LittleEndian.PutUint64(dAtA[i:], uint64(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StatisticsSum)*8))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.ScoreBinEdges) > 0 {
+		for iNdEx := len(m.ScoreBinEdges) - 1; iNdEx >= 0; iNdEx-- {
+			f2 := math.Float64bits(float64(m.ScoreBinEdges[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(f2))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ScoreBinEdges)*8))
 		i--
@@ -1149,6 +1159,9 @@ func (m *EvaluationReport) SizeVT() (n int) {
 	}
 	if len(m.ScoreBinEdges) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ScoreBinEdges)*8)) + len(m.ScoreBinEdges)*8
+	}
+	if len(m.StatisticsSum) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StatisticsSum)*8)) + len(m.StatisticsSum)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2945,6 +2958,60 @@ func (m *EvaluationReport) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ScoreBinEdges", wireType)
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				v2 := float64(math.Float64frombits(v))
+				m.StatisticsSum = append(m.StatisticsSum, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StatisticsSum) == 0 {
+					m.StatisticsSum = make([]float64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					v2 := float64(math.Float64frombits(v))
+					m.StatisticsSum = append(m.StatisticsSum, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatisticsSum", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -835,31 +835,30 @@ func (x *TrusteePackage) GetPackage() []byte {
 	return nil
 }
 
-type StageSumRequest struct {
+type StageRoundValueRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The start of SealedSum.masked_sum: a multiple of 1 MiB, and not all of it.
-	Prefix []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The size of the whole masked sum.
-	SizeBytes     uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Part    *ValuePart             `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	// Set for a value of ReleaseModel, and not for the masked sum of CommitAttempt.
+	IsModel       bool `protobuf:"varint,3,opt,name=is_model,json=isModel,proto3" json:"is_model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StageSumRequest) Reset() {
-	*x = StageSumRequest{}
+func (x *StageRoundValueRequest) Reset() {
+	*x = StageRoundValueRequest{}
 	mi := &file_pomona_v1_round_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StageSumRequest) String() string {
+func (x *StageRoundValueRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StageSumRequest) ProtoMessage() {}
+func (*StageRoundValueRequest) ProtoMessage() {}
 
-func (x *StageSumRequest) ProtoReflect() protoreflect.Message {
+func (x *StageRoundValueRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_pomona_v1_round_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -871,53 +870,52 @@ func (x *StageSumRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StageSumRequest.ProtoReflect.Descriptor instead.
-func (*StageSumRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use StageRoundValueRequest.ProtoReflect.Descriptor instead.
+func (*StageRoundValueRequest) Descriptor() ([]byte, []int) {
 	return file_pomona_v1_round_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *StageSumRequest) GetAttempt() *AttemptID {
+func (x *StageRoundValueRequest) GetAttempt() *AttemptID {
 	if x != nil {
 		return x.Attempt
 	}
 	return nil
 }
 
-func (x *StageSumRequest) GetPrefix() []byte {
+func (x *StageRoundValueRequest) GetPart() *ValuePart {
 	if x != nil {
-		return x.Prefix
+		return x.Part
 	}
 	return nil
 }
 
-func (x *StageSumRequest) GetSizeBytes() uint64 {
+func (x *StageRoundValueRequest) GetIsModel() bool {
 	if x != nil {
-		return x.SizeBytes
+		return x.IsModel
 	}
-	return 0
+	return false
 }
 
-type StageSumResponse struct {
+type StageRoundValueResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Staged        *StagedPrefix          `protobuf:"bytes,1,opt,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StageSumResponse) Reset() {
-	*x = StageSumResponse{}
+func (x *StageRoundValueResponse) Reset() {
+	*x = StageRoundValueResponse{}
 	mi := &file_pomona_v1_round_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StageSumResponse) String() string {
+func (x *StageRoundValueResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StageSumResponse) ProtoMessage() {}
+func (*StageRoundValueResponse) ProtoMessage() {}
 
-func (x *StageSumResponse) ProtoReflect() protoreflect.Message {
+func (x *StageRoundValueResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_pomona_v1_round_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -929,70 +927,9 @@ func (x *StageSumResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StageSumResponse.ProtoReflect.Descriptor instead.
-func (*StageSumResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use StageRoundValueResponse.ProtoReflect.Descriptor instead.
+func (*StageRoundValueResponse) Descriptor() ([]byte, []int) {
 	return file_pomona_v1_round_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *StageSumResponse) GetStaged() *StagedPrefix {
-	if x != nil {
-		return x.Staged
-	}
-	return nil
-}
-
-// StagedPrefix names bytes that the ledger keeps for 30 s, unless a commit
-// claims them.
-type StagedPrefix struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StagedPrefix) Reset() {
-	*x = StagedPrefix{}
-	mi := &file_pomona_v1_round_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StagedPrefix) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StagedPrefix) ProtoMessage() {}
-
-func (x *StagedPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StagedPrefix.ProtoReflect.Descriptor instead.
-func (*StagedPrefix) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *StagedPrefix) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *StagedPrefix) GetSizeBytes() uint64 {
-	if x != nil {
-		return x.SizeBytes
-	}
-	return 0
 }
 
 type CommitAttemptRequest struct {
@@ -1011,8 +948,7 @@ type CommitAttemptRequest struct {
 	// Without it, the ledger reads the set from the shards that have uncharged patients,
 	// and the commit fails with ERROR_REASON_UNAVAILABLE while one of them is down.
 	AdmittedPatientSet []byte `protobuf:"bytes,20,opt,name=admitted_patient_set,json=admittedPatientSet,proto3" json:"admitted_patient_set,omitempty"`
-	// Optional: the result of StageSum. sealed_sum.masked_sum then has only the
-	// bytes after it. If it has expired, the call fails with ERROR_REASON_STALE.
+	// Optional: the start of sealed_sum.masked_sum.
 	StagedSum     *StagedPrefix `protobuf:"bytes,21,opt,name=staged_sum,json=stagedSum,proto3" json:"staged_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1020,7 +956,7 @@ type CommitAttemptRequest struct {
 
 func (x *CommitAttemptRequest) Reset() {
 	*x = CommitAttemptRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[14]
+	mi := &file_pomona_v1_round_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +968,7 @@ func (x *CommitAttemptRequest) String() string {
 func (*CommitAttemptRequest) ProtoMessage() {}
 
 func (x *CommitAttemptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[14]
+	mi := &file_pomona_v1_round_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +981,7 @@ func (x *CommitAttemptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitAttemptRequest.ProtoReflect.Descriptor instead.
 func (*CommitAttemptRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{14}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitAttemptRequest) GetAttempt() *AttemptID {
@@ -1120,7 +1056,7 @@ type CommitAttemptResponse struct {
 
 func (x *CommitAttemptResponse) Reset() {
 	*x = CommitAttemptResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[15]
+	mi := &file_pomona_v1_round_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1068,7 @@ func (x *CommitAttemptResponse) String() string {
 func (*CommitAttemptResponse) ProtoMessage() {}
 
 func (x *CommitAttemptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[15]
+	mi := &file_pomona_v1_round_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1081,7 @@ func (x *CommitAttemptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitAttemptResponse.ProtoReflect.Descriptor instead.
 func (*CommitAttemptResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{15}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitAttemptResponse) GetOutcome() *Outcome {
@@ -1156,16 +1092,18 @@ func (x *CommitAttemptResponse) GetOutcome() *Outcome {
 }
 
 type GetCommittedRoundRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Study         string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Study string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	Round uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// If set, the response has only attempt and the next range of the masked sum.
+	SumOffsetBytes uint64 `protobuf:"varint,3,opt,name=sum_offset_bytes,json=sumOffsetBytes,proto3" json:"sum_offset_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetCommittedRoundRequest) Reset() {
 	*x = GetCommittedRoundRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[16]
+	mi := &file_pomona_v1_round_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1115,7 @@ func (x *GetCommittedRoundRequest) String() string {
 func (*GetCommittedRoundRequest) ProtoMessage() {}
 
 func (x *GetCommittedRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[16]
+	mi := &file_pomona_v1_round_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1128,7 @@ func (x *GetCommittedRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetCommittedRoundRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetCommittedRoundRequest) GetStudy() string {
@@ -1207,6 +1145,13 @@ func (x *GetCommittedRoundRequest) GetRound() uint64 {
 	return 0
 }
 
+func (x *GetCommittedRoundRequest) GetSumOffsetBytes() uint64 {
+	if x != nil {
+		return x.SumOffsetBytes
+	}
+	return 0
+}
+
 // GetCommittedRoundResponse exists only between a round's commit and its
 // release; at other times the call fails with ERROR_REASON_STALE.
 type GetCommittedRoundResponse struct {
@@ -1216,14 +1161,16 @@ type GetCommittedRoundResponse struct {
 	// A trustee receives only the unmasking record and its own package.
 	SealedSum *SealedSum `protobuf:"bytes,3,opt,name=sealed_sum,json=sealedSum,proto3" json:"sealed_sum,omitempty"`
 	// As in Outcome. Zero for a trustee.
-	ChargedCount  uint64 `protobuf:"varint,30,opt,name=charged_count,json=chargedCount,proto3" json:"charged_count,omitempty"`
+	ChargedCount uint64 `protobuf:"varint,30,opt,name=charged_count,json=chargedCount,proto3" json:"charged_count,omitempty"`
+	// The size of the whole masked sum, if sealed_sum has only a range of it.
+	SumSizeBytes  uint64 `protobuf:"varint,4,opt,name=sum_size_bytes,json=sumSizeBytes,proto3" json:"sum_size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetCommittedRoundResponse) Reset() {
 	*x = GetCommittedRoundResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[17]
+	mi := &file_pomona_v1_round_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1182,7 @@ func (x *GetCommittedRoundResponse) String() string {
 func (*GetCommittedRoundResponse) ProtoMessage() {}
 
 func (x *GetCommittedRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[17]
+	mi := &file_pomona_v1_round_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1195,7 @@ func (x *GetCommittedRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommittedRoundResponse.ProtoReflect.Descriptor instead.
 func (*GetCommittedRoundResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetCommittedRoundResponse) GetAttempt() *AttemptID {
@@ -1275,6 +1222,13 @@ func (x *GetCommittedRoundResponse) GetSealedSum() *SealedSum {
 func (x *GetCommittedRoundResponse) GetChargedCount() uint64 {
 	if x != nil {
 		return x.ChargedCount
+	}
+	return 0
+}
+
+func (x *GetCommittedRoundResponse) GetSumSizeBytes() uint64 {
+	if x != nil {
+		return x.SumSizeBytes
 	}
 	return 0
 }
@@ -1306,13 +1260,17 @@ type ReleaseModelRequest struct {
 	RejectionReason string `protobuf:"bytes,31,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
 	// The values behind rejection_reason.
 	RejectionDetail string `protobuf:"bytes,32,opt,name=rejection_detail,json=rejectionDetail,proto3" json:"rejection_detail,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Optional: the starts of weights, step and optimizer_state.
+	StagedWeights        *StagedPrefix `protobuf:"bytes,11,opt,name=staged_weights,json=stagedWeights,proto3" json:"staged_weights,omitempty"`
+	StagedStep           *StagedPrefix `protobuf:"bytes,12,opt,name=staged_step,json=stagedStep,proto3" json:"staged_step,omitempty"`
+	StagedOptimizerState *StagedPrefix `protobuf:"bytes,13,opt,name=staged_optimizer_state,json=stagedOptimizerState,proto3" json:"staged_optimizer_state,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReleaseModelRequest) Reset() {
 	*x = ReleaseModelRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[18]
+	mi := &file_pomona_v1_round_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1282,7 @@ func (x *ReleaseModelRequest) String() string {
 func (*ReleaseModelRequest) ProtoMessage() {}
 
 func (x *ReleaseModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[18]
+	mi := &file_pomona_v1_round_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1295,7 @@ func (x *ReleaseModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModelRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{18}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseModelRequest) GetAttempt() *AttemptID {
@@ -1431,6 +1389,27 @@ func (x *ReleaseModelRequest) GetRejectionDetail() string {
 	return ""
 }
 
+func (x *ReleaseModelRequest) GetStagedWeights() *StagedPrefix {
+	if x != nil {
+		return x.StagedWeights
+	}
+	return nil
+}
+
+func (x *ReleaseModelRequest) GetStagedStep() *StagedPrefix {
+	if x != nil {
+		return x.StagedStep
+	}
+	return nil
+}
+
+func (x *ReleaseModelRequest) GetStagedOptimizerState() *StagedPrefix {
+	if x != nil {
+		return x.StagedOptimizerState
+	}
+	return nil
+}
+
 type ReleaseModelResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -1440,7 +1419,7 @@ type ReleaseModelResponse struct {
 
 func (x *ReleaseModelResponse) Reset() {
 	*x = ReleaseModelResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[19]
+	mi := &file_pomona_v1_round_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1431,7 @@ func (x *ReleaseModelResponse) String() string {
 func (*ReleaseModelResponse) ProtoMessage() {}
 
 func (x *ReleaseModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[19]
+	mi := &file_pomona_v1_round_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1444,7 @@ func (x *ReleaseModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseModelResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{19}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseModelResponse) GetOutcome() *Outcome {
@@ -1487,7 +1466,7 @@ type FailRoundRequest struct {
 
 func (x *FailRoundRequest) Reset() {
 	*x = FailRoundRequest{}
-	mi := &file_pomona_v1_round_proto_msgTypes[20]
+	mi := &file_pomona_v1_round_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1478,7 @@ func (x *FailRoundRequest) String() string {
 func (*FailRoundRequest) ProtoMessage() {}
 
 func (x *FailRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[20]
+	mi := &file_pomona_v1_round_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1491,7 @@ func (x *FailRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRoundRequest.ProtoReflect.Descriptor instead.
 func (*FailRoundRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{20}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FailRoundRequest) GetAttempt() *AttemptID {
@@ -1544,7 +1523,7 @@ type FailRoundResponse struct {
 
 func (x *FailRoundResponse) Reset() {
 	*x = FailRoundResponse{}
-	mi := &file_pomona_v1_round_proto_msgTypes[21]
+	mi := &file_pomona_v1_round_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1535,7 @@ func (x *FailRoundResponse) String() string {
 func (*FailRoundResponse) ProtoMessage() {}
 
 func (x *FailRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_round_proto_msgTypes[21]
+	mi := &file_pomona_v1_round_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,14 +1548,14 @@ func (x *FailRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRoundResponse.ProtoReflect.Descriptor instead.
 func (*FailRoundResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_round_proto_rawDescGZIP(), []int{21}
+	return file_pomona_v1_round_proto_rawDescGZIP(), []int{20}
 }
 
 var File_pomona_v1_round_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/study.proto\"\xe9\x02\n" +
+	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x17pomona/v1/staging.proto\x1a\x15pomona/v1/study.proto\"\xe9\x02\n" +
 	"\x11RenewLeaseRequest\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1633,18 +1612,12 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\bpackages\x18\x03 \x03(\v2\x19.pomona.v1.TrusteePackageR\bpackages\"D\n" +
 	"\x0eTrusteePackage\x12\x18\n" +
 	"\atrustee\x18\x01 \x01(\tR\atrustee\x12\x18\n" +
-	"\apackage\x18\x02 \x01(\fR\apackage\"x\n" +
-	"\x0fStageSumRequest\x12.\n" +
-	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"C\n" +
-	"\x10StageSumResponse\x12/\n" +
-	"\x06staged\x18\x01 \x01(\v2\x17.pomona.v1.StagedPrefixR\x06staged\"=\n" +
-	"\fStagedPrefix\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xdd\x03\n" +
+	"\apackage\x18\x02 \x01(\fR\apackage\"\x8d\x01\n" +
+	"\x16StageRoundValueRequest\x12.\n" +
+	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12(\n" +
+	"\x04part\x18\x02 \x01(\v2\x14.pomona.v1.ValuePartR\x04part\x12\x19\n" +
+	"\bis_model\x18\x03 \x01(\bR\aisModel\"\x19\n" +
+	"\x17StageRoundValueResponse\"\xdd\x03\n" +
 	"\x14CommitAttemptRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x122\n" +
 	"\x15uncharged_patient_set\x18\x02 \x01(\fR\x13unchargedPatientSet\x122\n" +
@@ -1658,16 +1631,18 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
 	"staged_sum\x18\x15 \x01(\v2\x17.pomona.v1.StagedPrefixR\tstagedSum\"E\n" +
 	"\x15CommitAttemptResponse\x12,\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\"F\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\"p\n" +
 	"\x18GetCommittedRoundRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xe7\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12(\n" +
+	"\x10sum_offset_bytes\x18\x03 \x01(\x04R\x0esumOffsetBytes\"\x8d\x02\n" +
 	"\x19GetCommittedRoundResponse\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12@\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1e.pomona.v1.SurvivorCertificateR\vcertificate\x123\n" +
 	"\n" +
 	"sealed_sum\x18\x03 \x01(\v2\x14.pomona.v1.SealedSumR\tsealedSum\x12#\n" +
-	"\rcharged_count\x18\x1e \x01(\x04R\fchargedCount\"\xc5\x04\n" +
+	"\rcharged_count\x18\x1e \x01(\x04R\fchargedCount\x12$\n" +
+	"\x0esum_size_bytes\x18\x04 \x01(\x04R\fsumSizeBytes\"\x8e\x06\n" +
 	"\x13ReleaseModelRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12\x12\n" +
@@ -1687,7 +1662,11 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\vnoise_check\x18\x1e \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
 	"noiseCheck\x12)\n" +
 	"\x10rejection_reason\x18\x1f \x01(\tR\x0frejectionReason\x12)\n" +
-	"\x10rejection_detail\x18  \x01(\tR\x0frejectionDetail\"D\n" +
+	"\x10rejection_detail\x18  \x01(\tR\x0frejectionDetail\x12>\n" +
+	"\x0estaged_weights\x18\v \x01(\v2\x17.pomona.v1.StagedPrefixR\rstagedWeights\x128\n" +
+	"\vstaged_step\x18\f \x01(\v2\x17.pomona.v1.StagedPrefixR\n" +
+	"stagedStep\x12M\n" +
+	"\x16staged_optimizer_state\x18\r \x01(\v2\x17.pomona.v1.StagedPrefixR\x14stagedOptimizerState\"D\n" +
 	"\x14ReleaseModelResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\"r\n" +
 	"\x10FailRoundRequest\x12.\n" +
@@ -1713,7 +1692,7 @@ func file_pomona_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_pomona_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_pomona_v1_round_proto_goTypes = []any{
 	(LeaseMode)(0),                    // 0: pomona.v1.LeaseMode
 	(*RenewLeaseRequest)(nil),         // 1: pomona.v1.RenewLeaseRequest
@@ -1727,60 +1706,64 @@ var file_pomona_v1_round_proto_goTypes = []any{
 	(*AbortAttemptResponse)(nil),      // 9: pomona.v1.AbortAttemptResponse
 	(*SealedSum)(nil),                 // 10: pomona.v1.SealedSum
 	(*TrusteePackage)(nil),            // 11: pomona.v1.TrusteePackage
-	(*StageSumRequest)(nil),           // 12: pomona.v1.StageSumRequest
-	(*StageSumResponse)(nil),          // 13: pomona.v1.StageSumResponse
-	(*StagedPrefix)(nil),              // 14: pomona.v1.StagedPrefix
-	(*CommitAttemptRequest)(nil),      // 15: pomona.v1.CommitAttemptRequest
-	(*CommitAttemptResponse)(nil),     // 16: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundRequest)(nil),  // 17: pomona.v1.GetCommittedRoundRequest
-	(*GetCommittedRoundResponse)(nil), // 18: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelRequest)(nil),       // 19: pomona.v1.ReleaseModelRequest
-	(*ReleaseModelResponse)(nil),      // 20: pomona.v1.ReleaseModelResponse
-	(*FailRoundRequest)(nil),          // 21: pomona.v1.FailRoundRequest
-	(*FailRoundResponse)(nil),         // 22: pomona.v1.FailRoundResponse
-	(*Study)(nil),                     // 23: pomona.v1.Study
-	(*AttemptID)(nil),                 // 24: pomona.v1.AttemptID
-	(*ModelVersion)(nil),              // 25: pomona.v1.ModelVersion
+	(*StageRoundValueRequest)(nil),    // 12: pomona.v1.StageRoundValueRequest
+	(*StageRoundValueResponse)(nil),   // 13: pomona.v1.StageRoundValueResponse
+	(*CommitAttemptRequest)(nil),      // 14: pomona.v1.CommitAttemptRequest
+	(*CommitAttemptResponse)(nil),     // 15: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundRequest)(nil),  // 16: pomona.v1.GetCommittedRoundRequest
+	(*GetCommittedRoundResponse)(nil), // 17: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelRequest)(nil),       // 18: pomona.v1.ReleaseModelRequest
+	(*ReleaseModelResponse)(nil),      // 19: pomona.v1.ReleaseModelResponse
+	(*FailRoundRequest)(nil),          // 20: pomona.v1.FailRoundRequest
+	(*FailRoundResponse)(nil),         // 21: pomona.v1.FailRoundResponse
+	(*Study)(nil),                     // 22: pomona.v1.Study
+	(*AttemptID)(nil),                 // 23: pomona.v1.AttemptID
+	(*ModelVersion)(nil),              // 24: pomona.v1.ModelVersion
+	(*ValuePart)(nil),                 // 25: pomona.v1.ValuePart
 	(*Mechanism)(nil),                 // 26: pomona.v1.Mechanism
 	(*SurvivorCertificate)(nil),       // 27: pomona.v1.SurvivorCertificate
-	(*Outcome)(nil),                   // 28: pomona.v1.Outcome
-	(*Evaluation)(nil),                // 29: pomona.v1.Evaluation
-	(*StageTimings)(nil),              // 30: pomona.v1.StageTimings
-	(*EvaluationReport)(nil),          // 31: pomona.v1.EvaluationReport
-	(*NoiseCheck)(nil),                // 32: pomona.v1.NoiseCheck
+	(*StagedPrefix)(nil),              // 28: pomona.v1.StagedPrefix
+	(*Outcome)(nil),                   // 29: pomona.v1.Outcome
+	(*Evaluation)(nil),                // 30: pomona.v1.Evaluation
+	(*StageTimings)(nil),              // 31: pomona.v1.StageTimings
+	(*EvaluationReport)(nil),          // 32: pomona.v1.EvaluationReport
+	(*NoiseCheck)(nil),                // 33: pomona.v1.NoiseCheck
 }
 var file_pomona_v1_round_proto_depIdxs = []int32{
 	0,  // 0: pomona.v1.RenewLeaseRequest.mode:type_name -> pomona.v1.LeaseMode
-	23, // 1: pomona.v1.RenewLeaseResponse.studies:type_name -> pomona.v1.Study
+	22, // 1: pomona.v1.RenewLeaseResponse.studies:type_name -> pomona.v1.Study
 	3,  // 2: pomona.v1.RenewLeaseResponse.peers:type_name -> pomona.v1.LeasePeer
-	24, // 3: pomona.v1.OpenAttemptResponse.attempt:type_name -> pomona.v1.AttemptID
-	25, // 4: pomona.v1.OpenAttemptResponse.model:type_name -> pomona.v1.ModelVersion
-	24, // 5: pomona.v1.ReserveAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
-	24, // 6: pomona.v1.AbortAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	23, // 3: pomona.v1.OpenAttemptResponse.attempt:type_name -> pomona.v1.AttemptID
+	24, // 4: pomona.v1.OpenAttemptResponse.model:type_name -> pomona.v1.ModelVersion
+	23, // 5: pomona.v1.ReserveAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	23, // 6: pomona.v1.AbortAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
 	11, // 7: pomona.v1.SealedSum.packages:type_name -> pomona.v1.TrusteePackage
-	24, // 8: pomona.v1.StageSumRequest.attempt:type_name -> pomona.v1.AttemptID
-	14, // 9: pomona.v1.StageSumResponse.staged:type_name -> pomona.v1.StagedPrefix
-	24, // 10: pomona.v1.CommitAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
+	23, // 8: pomona.v1.StageRoundValueRequest.attempt:type_name -> pomona.v1.AttemptID
+	25, // 9: pomona.v1.StageRoundValueRequest.part:type_name -> pomona.v1.ValuePart
+	23, // 10: pomona.v1.CommitAttemptRequest.attempt:type_name -> pomona.v1.AttemptID
 	26, // 11: pomona.v1.CommitAttemptRequest.mechanism:type_name -> pomona.v1.Mechanism
 	27, // 12: pomona.v1.CommitAttemptRequest.certificate:type_name -> pomona.v1.SurvivorCertificate
 	10, // 13: pomona.v1.CommitAttemptRequest.sealed_sum:type_name -> pomona.v1.SealedSum
-	14, // 14: pomona.v1.CommitAttemptRequest.staged_sum:type_name -> pomona.v1.StagedPrefix
-	28, // 15: pomona.v1.CommitAttemptResponse.outcome:type_name -> pomona.v1.Outcome
-	24, // 16: pomona.v1.GetCommittedRoundResponse.attempt:type_name -> pomona.v1.AttemptID
+	28, // 14: pomona.v1.CommitAttemptRequest.staged_sum:type_name -> pomona.v1.StagedPrefix
+	29, // 15: pomona.v1.CommitAttemptResponse.outcome:type_name -> pomona.v1.Outcome
+	23, // 16: pomona.v1.GetCommittedRoundResponse.attempt:type_name -> pomona.v1.AttemptID
 	27, // 17: pomona.v1.GetCommittedRoundResponse.certificate:type_name -> pomona.v1.SurvivorCertificate
 	10, // 18: pomona.v1.GetCommittedRoundResponse.sealed_sum:type_name -> pomona.v1.SealedSum
-	24, // 19: pomona.v1.ReleaseModelRequest.attempt:type_name -> pomona.v1.AttemptID
-	29, // 20: pomona.v1.ReleaseModelRequest.evaluation:type_name -> pomona.v1.Evaluation
-	30, // 21: pomona.v1.ReleaseModelRequest.timings:type_name -> pomona.v1.StageTimings
-	31, // 22: pomona.v1.ReleaseModelRequest.evaluation_report:type_name -> pomona.v1.EvaluationReport
-	32, // 23: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
-	28, // 24: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
-	24, // 25: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 19: pomona.v1.ReleaseModelRequest.attempt:type_name -> pomona.v1.AttemptID
+	30, // 20: pomona.v1.ReleaseModelRequest.evaluation:type_name -> pomona.v1.Evaluation
+	31, // 21: pomona.v1.ReleaseModelRequest.timings:type_name -> pomona.v1.StageTimings
+	32, // 22: pomona.v1.ReleaseModelRequest.evaluation_report:type_name -> pomona.v1.EvaluationReport
+	33, // 23: pomona.v1.ReleaseModelRequest.noise_check:type_name -> pomona.v1.NoiseCheck
+	28, // 24: pomona.v1.ReleaseModelRequest.staged_weights:type_name -> pomona.v1.StagedPrefix
+	28, // 25: pomona.v1.ReleaseModelRequest.staged_step:type_name -> pomona.v1.StagedPrefix
+	28, // 26: pomona.v1.ReleaseModelRequest.staged_optimizer_state:type_name -> pomona.v1.StagedPrefix
+	29, // 27: pomona.v1.ReleaseModelResponse.outcome:type_name -> pomona.v1.Outcome
+	23, // 28: pomona.v1.FailRoundRequest.attempt:type_name -> pomona.v1.AttemptID
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_round_proto_init() }
@@ -1790,6 +1773,7 @@ func file_pomona_v1_round_proto_init() {
 	}
 	file_pomona_v1_budget_proto_init()
 	file_pomona_v1_outcome_proto_init()
+	file_pomona_v1_staging_proto_init()
 	file_pomona_v1_study_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1797,7 +1781,7 @@ func file_pomona_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_round_proto_rawDesc), len(file_pomona_v1_round_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

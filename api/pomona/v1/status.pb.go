@@ -236,7 +236,9 @@ type GetStatusResponse struct {
 	Aggregators []*AggregatorStatus `protobuf:"bytes,10,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
 	Ledger      *LedgerIdentity     `protobuf:"bytes,40,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// Unset until an upgraded ledger has added its locations.
-	Archive       *ArchiveSettings `protobuf:"bytes,50,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive *ArchiveSettings `protobuf:"bytes,50,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Set until an addition of decision groups has finished. rebalancing is then set too.
+	GroupAddition *GroupAddition `protobuf:"bytes,51,opt,name=group_addition,json=groupAddition,proto3" json:"group_addition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,68 @@ func (x *GetStatusResponse) GetArchive() *ArchiveSettings {
 	return nil
 }
 
+func (x *GetStatusResponse) GetGroupAddition() *GroupAddition {
+	if x != nil {
+		return x.GroupAddition
+	}
+	return nil
+}
+
+type GroupAddition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The count afterwards. The status lists an added group only once all of them exist.
+	DecisionGroupCount uint32 `protobuf:"varint,1,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
+	// The voters that do not answer, are not excused, and keep an added group from
+	// starting. Ascending.
+	AwaitedNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GroupAddition) Reset() {
+	*x = GroupAddition{}
+	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupAddition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupAddition) ProtoMessage() {}
+
+func (x *GroupAddition) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupAddition.ProtoReflect.Descriptor instead.
+func (*GroupAddition) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GroupAddition) GetDecisionGroupCount() uint32 {
+	if x != nil {
+		return x.DecisionGroupCount
+	}
+	return 0
+}
+
+func (x *GroupAddition) GetAwaitedNodeIds() []uint64 {
+	if x != nil {
+		return x.AwaitedNodeIds
+	}
+	return nil
+}
+
 // LedgerIdentity says which ledger answered, and whether the manifest names it.
 type LedgerIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -359,7 +423,7 @@ type LedgerIdentity struct {
 
 func (x *LedgerIdentity) Reset() {
 	*x = LedgerIdentity{}
-	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	mi := &file_pomona_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +435,7 @@ func (x *LedgerIdentity) String() string {
 func (*LedgerIdentity) ProtoMessage() {}
 
 func (x *LedgerIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[4]
+	mi := &file_pomona_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +448,7 @@ func (x *LedgerIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerIdentity.ProtoReflect.Descriptor instead.
 func (*LedgerIdentity) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedgerIdentity) GetId() uint64 {
@@ -428,7 +492,7 @@ type ServerVersion struct {
 
 func (x *ServerVersion) Reset() {
 	*x = ServerVersion{}
-	mi := &file_pomona_v1_status_proto_msgTypes[5]
+	mi := &file_pomona_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +504,7 @@ func (x *ServerVersion) String() string {
 func (*ServerVersion) ProtoMessage() {}
 
 func (x *ServerVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[5]
+	mi := &file_pomona_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +517,7 @@ func (x *ServerVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerVersion.ProtoReflect.Descriptor instead.
 func (*ServerVersion) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ServerVersion) GetPrincipal() string {
@@ -498,7 +562,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[6]
+	mi := &file_pomona_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +574,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[6]
+	mi := &file_pomona_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +587,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -617,7 +681,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[7]
+	mi := &file_pomona_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +693,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[7]
+	mi := &file_pomona_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +706,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupStatus) GetKind() GroupKind {
@@ -737,7 +801,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_pomona_v1_status_proto_msgTypes[8]
+	mi := &file_pomona_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +813,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_status_proto_msgTypes[8]
+	mi := &file_pomona_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +826,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaStatus) GetNodeId() uint64 {
@@ -840,7 +904,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x14decision_group_count\x18\x02 \x01(\rR\x12decisionGroupCount\x12'\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"?\n" +
 	"\x10GetStatusRequest\x12+\n" +
-	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\xe9\x03\n" +
+	"\x11probe_aggregators\x18\x01 \x01(\bR\x10probeAggregators\"\xaa\x04\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.NodeStatusR\x05nodes\x12.\n" +
@@ -852,7 +916,11 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\vaggregators\x18\n" +
 	" \x03(\v2\x1b.pomona.v1.AggregatorStatusR\vaggregators\x121\n" +
 	"\x06ledger\x18( \x01(\v2\x19.pomona.v1.LedgerIdentityR\x06ledger\x124\n" +
-	"\aarchive\x182 \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\aarchive\"w\n" +
+	"\aarchive\x182 \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\aarchive\x12?\n" +
+	"\x0egroup_addition\x183 \x01(\v2\x18.pomona.v1.GroupAdditionR\rgroupAddition\"k\n" +
+	"\rGroupAddition\x120\n" +
+	"\x14decision_group_count\x18\x01 \x01(\rR\x12decisionGroupCount\x12(\n" +
+	"\x10awaited_node_ids\x18\x02 \x03(\x04R\x0eawaitedNodeIds\"w\n" +
 	"\x0eLedgerIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
@@ -916,41 +984,43 @@ func file_pomona_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_pomona_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_pomona_v1_status_proto_goTypes = []any{
 	(GroupKind)(0),            // 0: pomona.v1.GroupKind
 	(*GetLayoutRequest)(nil),  // 1: pomona.v1.GetLayoutRequest
 	(*GetLayoutResponse)(nil), // 2: pomona.v1.GetLayoutResponse
 	(*GetStatusRequest)(nil),  // 3: pomona.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 4: pomona.v1.GetStatusResponse
-	(*LedgerIdentity)(nil),    // 5: pomona.v1.LedgerIdentity
-	(*ServerVersion)(nil),     // 6: pomona.v1.ServerVersion
-	(*NodeStatus)(nil),        // 7: pomona.v1.NodeStatus
-	(*GroupStatus)(nil),       // 8: pomona.v1.GroupStatus
-	(*ReplicaStatus)(nil),     // 9: pomona.v1.ReplicaStatus
-	(*AggregatorStatus)(nil),  // 10: pomona.v1.AggregatorStatus
-	(*ArchiveSettings)(nil),   // 11: pomona.v1.ArchiveSettings
-	(NodeState)(0),            // 12: pomona.v1.NodeState
-	(*ShedWork)(nil),          // 13: pomona.v1.ShedWork
-	(*NodeArchiveStatus)(nil), // 14: pomona.v1.NodeArchiveStatus
+	(*GroupAddition)(nil),     // 5: pomona.v1.GroupAddition
+	(*LedgerIdentity)(nil),    // 6: pomona.v1.LedgerIdentity
+	(*ServerVersion)(nil),     // 7: pomona.v1.ServerVersion
+	(*NodeStatus)(nil),        // 8: pomona.v1.NodeStatus
+	(*GroupStatus)(nil),       // 9: pomona.v1.GroupStatus
+	(*ReplicaStatus)(nil),     // 10: pomona.v1.ReplicaStatus
+	(*AggregatorStatus)(nil),  // 11: pomona.v1.AggregatorStatus
+	(*ArchiveSettings)(nil),   // 12: pomona.v1.ArchiveSettings
+	(NodeState)(0),            // 13: pomona.v1.NodeState
+	(*ShedWork)(nil),          // 14: pomona.v1.ShedWork
+	(*NodeArchiveStatus)(nil), // 15: pomona.v1.NodeArchiveStatus
 }
 var file_pomona_v1_status_proto_depIdxs = []int32{
-	7,  // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
-	8,  // 1: pomona.v1.GetStatusResponse.groups:type_name -> pomona.v1.GroupStatus
-	6,  // 2: pomona.v1.GetStatusResponse.server_versions:type_name -> pomona.v1.ServerVersion
-	10, // 3: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
-	5,  // 4: pomona.v1.GetStatusResponse.ledger:type_name -> pomona.v1.LedgerIdentity
-	11, // 5: pomona.v1.GetStatusResponse.archive:type_name -> pomona.v1.ArchiveSettings
-	12, // 6: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
-	13, // 7: pomona.v1.NodeStatus.shed_work:type_name -> pomona.v1.ShedWork
-	14, // 8: pomona.v1.NodeStatus.archive:type_name -> pomona.v1.NodeArchiveStatus
-	0,  // 9: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
-	9,  // 10: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 0: pomona.v1.GetStatusResponse.nodes:type_name -> pomona.v1.NodeStatus
+	9,  // 1: pomona.v1.GetStatusResponse.groups:type_name -> pomona.v1.GroupStatus
+	7,  // 2: pomona.v1.GetStatusResponse.server_versions:type_name -> pomona.v1.ServerVersion
+	11, // 3: pomona.v1.GetStatusResponse.aggregators:type_name -> pomona.v1.AggregatorStatus
+	6,  // 4: pomona.v1.GetStatusResponse.ledger:type_name -> pomona.v1.LedgerIdentity
+	12, // 5: pomona.v1.GetStatusResponse.archive:type_name -> pomona.v1.ArchiveSettings
+	5,  // 6: pomona.v1.GetStatusResponse.group_addition:type_name -> pomona.v1.GroupAddition
+	13, // 7: pomona.v1.NodeStatus.state:type_name -> pomona.v1.NodeState
+	14, // 8: pomona.v1.NodeStatus.shed_work:type_name -> pomona.v1.ShedWork
+	15, // 9: pomona.v1.NodeStatus.archive:type_name -> pomona.v1.NodeArchiveStatus
+	0,  // 10: pomona.v1.GroupStatus.kind:type_name -> pomona.v1.GroupKind
+	10, // 11: pomona.v1.GroupStatus.replicas:type_name -> pomona.v1.ReplicaStatus
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_status_proto_init() }
@@ -968,7 +1038,7 @@ func file_pomona_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_status_proto_rawDesc), len(file_pomona_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -233,9 +233,21 @@ type StudySpec struct {
 	// Zero means 1. Set 2 with evaluation, as the command line and the Go library
 	// do. In version 1 an evaluation is part of a vector of the model's length,
 	// has the training rounds' noise and sampling rate, and gives no intervals.
+	// The fields below need 2, which is their default.
 	FormatVersion uint32 `protobuf:"varint,19,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The study's purpose, for the hospitals that review it.
+	Description string    `protobuf:"bytes,20,opt,name=description,proto3" json:"description,omitempty"`
+	Data        *DataSpec `protobuf:"bytes,21,opt,name=data,proto3" json:"data,omitempty"`
+	Code        *CodeSpec `protobuf:"bytes,22,opt,name=code,proto3" json:"code,omitempty"`
+	// If any is set, every round sums these statistics over data. The study then has
+	// no model: leave tensors, initial_weights_sha256, clip_norm, sampling_rate,
+	// optimizer, evaluation and code unset.
+	Statistics []*Statistic `protobuf:"bytes,23,rep,name=statistics,proto3" json:"statistics,omitempty"`
+	// An attempt with fewer surviving clients aborts uncharged. Zero means no such
+	// limit for training, and client_count for statistics.
+	MinClientCount uint32 `protobuf:"varint,24,opt,name=min_client_count,json=minClientCount,proto3" json:"min_client_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StudySpec) Reset() {
@@ -401,6 +413,41 @@ func (x *StudySpec) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *StudySpec) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *StudySpec) GetData() *DataSpec {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *StudySpec) GetCode() *CodeSpec {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *StudySpec) GetStatistics() []*Statistic {
+	if x != nil {
+		return x.Statistics
+	}
+	return nil
+}
+
+func (x *StudySpec) GetMinClientCount() uint32 {
+	if x != nil {
+		return x.MinClientCount
+	}
+	return 0
+}
+
 // EvaluationSpec makes some rounds release metrics and keep the weights. They
 // count toward round_count. Each is a sum with its own length, noise and cost,
 // over all admitted patients.
@@ -505,59 +552,6 @@ func (x *EvaluationSpec) GetGroupBy() []*GroupAttribute {
 	return nil
 }
 
-// GroupAttribute declares groups of patients. A patient has at most one value.
-type GroupAttribute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attribute     string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
-	Values        []string               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GroupAttribute) Reset() {
-	*x = GroupAttribute{}
-	mi := &file_pomona_v1_study_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GroupAttribute) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GroupAttribute) ProtoMessage() {}
-
-func (x *GroupAttribute) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GroupAttribute.ProtoReflect.Descriptor instead.
-func (*GroupAttribute) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *GroupAttribute) GetAttribute() string {
-	if x != nil {
-		return x.Attribute
-	}
-	return ""
-}
-
-func (x *GroupAttribute) GetValues() []string {
-	if x != nil {
-		return x.Values
-	}
-	return nil
-}
-
 type TensorSpec struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -568,7 +562,7 @@ type TensorSpec struct {
 
 func (x *TensorSpec) Reset() {
 	*x = TensorSpec{}
-	mi := &file_pomona_v1_study_proto_msgTypes[3]
+	mi := &file_pomona_v1_study_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +574,7 @@ func (x *TensorSpec) String() string {
 func (*TensorSpec) ProtoMessage() {}
 
 func (x *TensorSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[3]
+	mi := &file_pomona_v1_study_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +587,7 @@ func (x *TensorSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TensorSpec.ProtoReflect.Descriptor instead.
 func (*TensorSpec) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{3}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TensorSpec) GetName() string {
@@ -628,7 +622,7 @@ type OptimizerSpec struct {
 
 func (x *OptimizerSpec) Reset() {
 	*x = OptimizerSpec{}
-	mi := &file_pomona_v1_study_proto_msgTypes[4]
+	mi := &file_pomona_v1_study_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +634,7 @@ func (x *OptimizerSpec) String() string {
 func (*OptimizerSpec) ProtoMessage() {}
 
 func (x *OptimizerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[4]
+	mi := &file_pomona_v1_study_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +647,7 @@ func (x *OptimizerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OptimizerSpec.ProtoReflect.Descriptor instead.
 func (*OptimizerSpec) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OptimizerSpec) GetLearningRate() float64 {
@@ -720,7 +714,7 @@ type SGDSpec struct {
 
 func (x *SGDSpec) Reset() {
 	*x = SGDSpec{}
-	mi := &file_pomona_v1_study_proto_msgTypes[5]
+	mi := &file_pomona_v1_study_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +726,7 @@ func (x *SGDSpec) String() string {
 func (*SGDSpec) ProtoMessage() {}
 
 func (x *SGDSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[5]
+	mi := &file_pomona_v1_study_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +739,7 @@ func (x *SGDSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SGDSpec.ProtoReflect.Descriptor instead.
 func (*SGDSpec) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SGDSpec) GetMomentum() float64 {
@@ -769,7 +763,7 @@ type AdamSpec struct {
 
 func (x *AdamSpec) Reset() {
 	*x = AdamSpec{}
-	mi := &file_pomona_v1_study_proto_msgTypes[6]
+	mi := &file_pomona_v1_study_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +775,7 @@ func (x *AdamSpec) String() string {
 func (*AdamSpec) ProtoMessage() {}
 
 func (x *AdamSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[6]
+	mi := &file_pomona_v1_study_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +788,7 @@ func (x *AdamSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdamSpec.ProtoReflect.Descriptor instead.
 func (*AdamSpec) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{6}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdamSpec) GetBeta1() float64 {
@@ -883,13 +877,17 @@ type Study struct {
 	// The charged rounds whose denied_percent was complete. Unless that is all of
 	// them, the true percentage may be higher than peak_denied_percent.
 	MeasuredRoundCount uint64 `protobuf:"varint,98,opt,name=measured_round_count,json=measuredRoundCount,proto3" json:"measured_round_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Applies to the rounds that are not yet charged. Unset if it was never set.
+	Tuning *Tuning `protobuf:"bytes,110,opt,name=tuning,proto3" json:"tuning,omitempty"`
+	// With release_pending: the tuning at that round's charge, which applies to it.
+	CommittedTuning *Tuning `protobuf:"bytes,111,opt,name=committed_tuning,json=committedTuning,proto3" json:"committed_tuning,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
 	*x = Study{}
-	mi := &file_pomona_v1_study_proto_msgTypes[7]
+	mi := &file_pomona_v1_study_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +899,7 @@ func (x *Study) String() string {
 func (*Study) ProtoMessage() {}
 
 func (x *Study) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[7]
+	mi := &file_pomona_v1_study_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +912,7 @@ func (x *Study) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Study.ProtoReflect.Descriptor instead.
 func (*Study) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Study) GetName() string {
@@ -1120,6 +1118,20 @@ func (x *Study) GetMeasuredRoundCount() uint64 {
 	return 0
 }
 
+func (x *Study) GetTuning() *Tuning {
+	if x != nil {
+		return x.Tuning
+	}
+	return nil
+}
+
+func (x *Study) GetCommittedTuning() *Tuning {
+	if x != nil {
+		return x.CommittedTuning
+	}
+	return nil
+}
+
 // NoiseCheck is what the check for rounds of nearly pure noise keeps between
 // a study's training rounds.
 type NoiseCheck struct {
@@ -1138,7 +1150,7 @@ type NoiseCheck struct {
 
 func (x *NoiseCheck) Reset() {
 	*x = NoiseCheck{}
-	mi := &file_pomona_v1_study_proto_msgTypes[8]
+	mi := &file_pomona_v1_study_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1162,7 @@ func (x *NoiseCheck) String() string {
 func (*NoiseCheck) ProtoMessage() {}
 
 func (x *NoiseCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[8]
+	mi := &file_pomona_v1_study_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1175,7 @@ func (x *NoiseCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoiseCheck.ProtoReflect.Descriptor instead.
 func (*NoiseCheck) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NoiseCheck) GetPeakPatientCount() float64 {
@@ -1207,7 +1219,7 @@ type ModelVersion struct {
 
 func (x *ModelVersion) Reset() {
 	*x = ModelVersion{}
-	mi := &file_pomona_v1_study_proto_msgTypes[9]
+	mi := &file_pomona_v1_study_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1231,7 @@ func (x *ModelVersion) String() string {
 func (*ModelVersion) ProtoMessage() {}
 
 func (x *ModelVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[9]
+	mi := &file_pomona_v1_study_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1244,7 @@ func (x *ModelVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelVersion.ProtoReflect.Descriptor instead.
 func (*ModelVersion) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{9}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ModelVersion) GetVersion() uint64 {
@@ -1280,7 +1292,7 @@ func (x *ModelVersion) GetEvaluation() *Evaluation {
 type CreateStudyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *StudySpec             `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	// A safetensors file.
+	// A safetensors file. Empty for a study with statistics.
 	InitialWeights []byte `protobuf:"bytes,2,opt,name=initial_weights,json=initialWeights,proto3" json:"initial_weights,omitempty"`
 	// Applies every training round. By default a round whose sum is nearly pure
 	// noise repeats the last good weights, and pauses the study. The setting has
@@ -1293,13 +1305,19 @@ type CreateStudyRequest struct {
 	// A multiple of 0.05, or zero for no limit: see max_denied_percent in Study. Like
 	// project, it is outside the hash, and needs cluster version 4.
 	MaxDeniedFraction float64 `protobuf:"fixed64,91,opt,name=max_denied_fraction,json=maxDeniedFraction,proto3" json:"max_denied_fraction,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Optional: the start of initial_weights, from StageInitialWeights.
+	StagedInitialWeights *StagedPrefix `protobuf:"bytes,3,opt,name=staged_initial_weights,json=stagedInitialWeights,proto3" json:"staged_initial_weights,omitempty"`
+	// Optional. It is outside the hash, and needs cluster version 4.
+	Tuning *Tuning `protobuf:"bytes,110,opt,name=tuning,proto3" json:"tuning,omitempty"`
+	// The file that the specification's code names, of at most 4 MiB.
+	Bundle        []byte `protobuf:"bytes,40,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateStudyRequest) Reset() {
 	*x = CreateStudyRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[10]
+	mi := &file_pomona_v1_study_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1329,7 @@ func (x *CreateStudyRequest) String() string {
 func (*CreateStudyRequest) ProtoMessage() {}
 
 func (x *CreateStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[10]
+	mi := &file_pomona_v1_study_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1342,7 @@ func (x *CreateStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudyRequest.ProtoReflect.Descriptor instead.
 func (*CreateStudyRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{10}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateStudyRequest) GetSpec() *StudySpec {
@@ -1362,6 +1380,27 @@ func (x *CreateStudyRequest) GetMaxDeniedFraction() float64 {
 	return 0
 }
 
+func (x *CreateStudyRequest) GetStagedInitialWeights() *StagedPrefix {
+	if x != nil {
+		return x.StagedInitialWeights
+	}
+	return nil
+}
+
+func (x *CreateStudyRequest) GetTuning() *Tuning {
+	if x != nil {
+		return x.Tuning
+	}
+	return nil
+}
+
+func (x *CreateStudyRequest) GetBundle() []byte {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
 type CreateStudyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Study         *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
@@ -1371,7 +1410,7 @@ type CreateStudyResponse struct {
 
 func (x *CreateStudyResponse) Reset() {
 	*x = CreateStudyResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[11]
+	mi := &file_pomona_v1_study_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1422,7 @@ func (x *CreateStudyResponse) String() string {
 func (*CreateStudyResponse) ProtoMessage() {}
 
 func (x *CreateStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[11]
+	mi := &file_pomona_v1_study_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1435,7 @@ func (x *CreateStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStudyResponse.ProtoReflect.Descriptor instead.
 func (*CreateStudyResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{11}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateStudyResponse) GetStudy() *Study {
@@ -1415,7 +1454,7 @@ type GetStudyRequest struct {
 
 func (x *GetStudyRequest) Reset() {
 	*x = GetStudyRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[12]
+	mi := &file_pomona_v1_study_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1466,7 @@ func (x *GetStudyRequest) String() string {
 func (*GetStudyRequest) ProtoMessage() {}
 
 func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[12]
+	mi := &file_pomona_v1_study_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1479,7 @@ func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyRequest.ProtoReflect.Descriptor instead.
 func (*GetStudyRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{12}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetStudyRequest) GetStudy() string {
@@ -1459,7 +1498,7 @@ type GetStudyResponse struct {
 
 func (x *GetStudyResponse) Reset() {
 	*x = GetStudyResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[13]
+	mi := &file_pomona_v1_study_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1510,7 @@ func (x *GetStudyResponse) String() string {
 func (*GetStudyResponse) ProtoMessage() {}
 
 func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[13]
+	mi := &file_pomona_v1_study_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1523,7 @@ func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyResponse.ProtoReflect.Descriptor instead.
 func (*GetStudyResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{13}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStudyResponse) GetStudy() *Study {
@@ -1507,7 +1546,7 @@ type ListStudiesRequest struct {
 
 func (x *ListStudiesRequest) Reset() {
 	*x = ListStudiesRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	mi := &file_pomona_v1_study_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1558,7 @@ func (x *ListStudiesRequest) String() string {
 func (*ListStudiesRequest) ProtoMessage() {}
 
 func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[14]
+	mi := &file_pomona_v1_study_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1571,7 @@ func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesRequest.ProtoReflect.Descriptor instead.
 func (*ListStudiesRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{14}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListStudiesRequest) GetPaged() bool {
@@ -1560,7 +1599,7 @@ type StudyCursor struct {
 
 func (x *StudyCursor) Reset() {
 	*x = StudyCursor{}
-	mi := &file_pomona_v1_study_proto_msgTypes[15]
+	mi := &file_pomona_v1_study_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1611,7 @@ func (x *StudyCursor) String() string {
 func (*StudyCursor) ProtoMessage() {}
 
 func (x *StudyCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[15]
+	mi := &file_pomona_v1_study_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1624,7 @@ func (x *StudyCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyCursor.ProtoReflect.Descriptor instead.
 func (*StudyCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{15}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StudyCursor) GetDecisionGroup() uint32 {
@@ -1616,7 +1655,7 @@ type ListStudiesResponse struct {
 
 func (x *ListStudiesResponse) Reset() {
 	*x = ListStudiesResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[16]
+	mi := &file_pomona_v1_study_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1667,7 @@ func (x *ListStudiesResponse) String() string {
 func (*ListStudiesResponse) ProtoMessage() {}
 
 func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[16]
+	mi := &file_pomona_v1_study_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1680,7 @@ func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesResponse.ProtoReflect.Descriptor instead.
 func (*ListStudiesResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{16}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListStudiesResponse) GetStudies() []*Study {
@@ -1684,7 +1723,7 @@ type SetStudyStateRequest struct {
 
 func (x *SetStudyStateRequest) Reset() {
 	*x = SetStudyStateRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[17]
+	mi := &file_pomona_v1_study_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1735,7 @@ func (x *SetStudyStateRequest) String() string {
 func (*SetStudyStateRequest) ProtoMessage() {}
 
 func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[17]
+	mi := &file_pomona_v1_study_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1748,7 @@ func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateRequest.ProtoReflect.Descriptor instead.
 func (*SetStudyStateRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{17}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetStudyStateRequest) GetStudy() string {
@@ -1756,7 +1795,7 @@ type SetStudyStateResponse struct {
 
 func (x *SetStudyStateResponse) Reset() {
 	*x = SetStudyStateResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	mi := &file_pomona_v1_study_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1807,7 @@ func (x *SetStudyStateResponse) String() string {
 func (*SetStudyStateResponse) ProtoMessage() {}
 
 func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	mi := &file_pomona_v1_study_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,10 +1820,116 @@ func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateResponse.ProtoReflect.Descriptor instead.
 func (*SetStudyStateResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{18}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetStudyStateResponse) GetStudy() *Study {
+	if x != nil {
+		return x.Study
+	}
+	return nil
+}
+
+type UpdateStudyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Study string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	// Replaces the study's whole tuning, from the first round that is not yet charged.
+	Tuning *Tuning `protobuf:"bytes,2,opt,name=tuning,proto3" json:"tuning,omitempty"`
+	// As in SetStudyStateRequest.
+	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateStudyRequest) Reset() {
+	*x = UpdateStudyRequest{}
+	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateStudyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateStudyRequest) ProtoMessage() {}
+
+func (x *UpdateStudyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_study_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateStudyRequest.ProtoReflect.Descriptor instead.
+func (*UpdateStudyRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *UpdateStudyRequest) GetStudy() string {
+	if x != nil {
+		return x.Study
+	}
+	return ""
+}
+
+func (x *UpdateStudyRequest) GetTuning() *Tuning {
+	if x != nil {
+		return x.Tuning
+	}
+	return nil
+}
+
+func (x *UpdateStudyRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+type UpdateStudyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Study         *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateStudyResponse) Reset() {
+	*x = UpdateStudyResponse{}
+	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateStudyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateStudyResponse) ProtoMessage() {}
+
+func (x *UpdateStudyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateStudyResponse.ProtoReflect.Descriptor instead.
+func (*UpdateStudyResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UpdateStudyResponse) GetStudy() *Study {
 	if x != nil {
 		return x.Study
 	}
@@ -1805,7 +1950,7 @@ type ListAttemptsRequest struct {
 
 func (x *ListAttemptsRequest) Reset() {
 	*x = ListAttemptsRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	mi := &file_pomona_v1_study_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1962,7 @@ func (x *ListAttemptsRequest) String() string {
 func (*ListAttemptsRequest) ProtoMessage() {}
 
 func (x *ListAttemptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[19]
+	mi := &file_pomona_v1_study_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1975,7 @@ func (x *ListAttemptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAttemptsRequest.ProtoReflect.Descriptor instead.
 func (*ListAttemptsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{19}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListAttemptsRequest) GetStudy() string {
@@ -1871,7 +2016,7 @@ type ListAttemptsResponse struct {
 
 func (x *ListAttemptsResponse) Reset() {
 	*x = ListAttemptsResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[20]
+	mi := &file_pomona_v1_study_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2028,7 @@ func (x *ListAttemptsResponse) String() string {
 func (*ListAttemptsResponse) ProtoMessage() {}
 
 func (x *ListAttemptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[20]
+	mi := &file_pomona_v1_study_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2041,7 @@ func (x *ListAttemptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAttemptsResponse.ProtoReflect.Descriptor instead.
 func (*ListAttemptsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{20}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListAttemptsResponse) GetAttempts() []*Outcome {
@@ -1934,7 +2079,7 @@ type GetModelRequest struct {
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[21]
+	mi := &file_pomona_v1_study_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2091,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[21]
+	mi := &file_pomona_v1_study_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2104,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{21}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetModelRequest) GetStudy() string {
@@ -2048,7 +2193,7 @@ type GetModelResponse struct {
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[22]
+	mi := &file_pomona_v1_study_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2205,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[22]
+	mi := &file_pomona_v1_study_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2218,7 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{22}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetModelResponse) GetModel() *ModelVersion {
@@ -2134,7 +2279,7 @@ type ListModelsRequest struct {
 
 func (x *ListModelsRequest) Reset() {
 	*x = ListModelsRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[23]
+	mi := &file_pomona_v1_study_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2291,7 @@ func (x *ListModelsRequest) String() string {
 func (*ListModelsRequest) ProtoMessage() {}
 
 func (x *ListModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[23]
+	mi := &file_pomona_v1_study_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2304,7 @@ func (x *ListModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModelsRequest.ProtoReflect.Descriptor instead.
 func (*ListModelsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{23}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListModelsRequest) GetStudy() string {
@@ -2179,7 +2324,7 @@ type ListModelsResponse struct {
 
 func (x *ListModelsResponse) Reset() {
 	*x = ListModelsResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[24]
+	mi := &file_pomona_v1_study_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2336,7 @@ func (x *ListModelsResponse) String() string {
 func (*ListModelsResponse) ProtoMessage() {}
 
 func (x *ListModelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[24]
+	mi := &file_pomona_v1_study_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2349,7 @@ func (x *ListModelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModelsResponse.ProtoReflect.Descriptor instead.
 func (*ListModelsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{24}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListModelsResponse) GetModels() []*ModelVersion {
@@ -2228,7 +2373,7 @@ type PinModelRequest struct {
 
 func (x *PinModelRequest) Reset() {
 	*x = PinModelRequest{}
-	mi := &file_pomona_v1_study_proto_msgTypes[25]
+	mi := &file_pomona_v1_study_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2385,7 @@ func (x *PinModelRequest) String() string {
 func (*PinModelRequest) ProtoMessage() {}
 
 func (x *PinModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[25]
+	mi := &file_pomona_v1_study_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2398,7 @@ func (x *PinModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModelRequest.ProtoReflect.Descriptor instead.
 func (*PinModelRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{25}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PinModelRequest) GetStudy() string {
@@ -2292,7 +2437,7 @@ type PinModelResponse struct {
 
 func (x *PinModelResponse) Reset() {
 	*x = PinModelResponse{}
-	mi := &file_pomona_v1_study_proto_msgTypes[26]
+	mi := &file_pomona_v1_study_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2449,7 @@ func (x *PinModelResponse) String() string {
 func (*PinModelResponse) ProtoMessage() {}
 
 func (x *PinModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_study_proto_msgTypes[26]
+	mi := &file_pomona_v1_study_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,14 +2462,14 @@ func (x *PinModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinModelResponse.ProtoReflect.Descriptor instead.
 func (*PinModelResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_study_proto_rawDescGZIP(), []int{26}
+	return file_pomona_v1_study_proto_rawDescGZIP(), []int{27}
 }
 
 var File_pomona_v1_study_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_study_proto_rawDesc = "" +
 	"\n" +
-	"\x15pomona/v1/study.proto\x12\tpomona.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17pomona/v1/outcome.proto\"\x83\a\n" +
+	"\x15pomona/v1/study.proto\x12\tpomona.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14pomona/v1/code.proto\x1a\x17pomona/v1/outcome.proto\x1a\x17pomona/v1/staging.proto\x1a\x1apomona/v1/statistics.proto\x1a\x16pomona/v1/tuning.proto\"\xd7\b\n" +
 	"\tStudySpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.pomona.v1.TensorSpecR\atensors\x124\n" +
@@ -2350,7 +2495,14 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18\x12 \x01(\v2\x19.pomona.v1.EvaluationSpecR\n" +
 	"evaluation\x12%\n" +
-	"\x0eformat_version\x18\x13 \x01(\rR\rformatVersionB\x0e\n" +
+	"\x0eformat_version\x18\x13 \x01(\rR\rformatVersion\x12 \n" +
+	"\vdescription\x18\x14 \x01(\tR\vdescription\x12'\n" +
+	"\x04data\x18\x15 \x01(\v2\x13.pomona.v1.DataSpecR\x04data\x12'\n" +
+	"\x04code\x18\x16 \x01(\v2\x13.pomona.v1.CodeSpecR\x04code\x124\n" +
+	"\n" +
+	"statistics\x18\x17 \x03(\v2\x14.pomona.v1.StatisticR\n" +
+	"statistics\x12(\n" +
+	"\x10min_client_count\x18\x18 \x01(\rR\x0eminClientCountB\x0e\n" +
 	"\f_max_dropout\"\xb7\x02\n" +
 	"\x0eEvaluationSpec\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\x04R\binterval\x12-\n" +
@@ -2360,10 +2512,7 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x10noise_multiplier\x18\x05 \x01(\x01R\x0fnoiseMultiplier\x126\n" +
 	"\vscore_scale\x18\x06 \x01(\x0e2\x15.pomona.v1.ScoreScaleR\n" +
 	"scoreScale\x124\n" +
-	"\bgroup_by\x18\a \x03(\v2\x19.pomona.v1.GroupAttributeR\agroupBy\"F\n" +
-	"\x0eGroupAttribute\x12\x1c\n" +
-	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\tR\x06values\"6\n" +
+	"\bgroup_by\x18\a \x03(\v2\x19.pomona.v1.GroupAttributeR\agroupBy\"6\n" +
 	"\n" +
 	"TensorSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -2381,7 +2530,8 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x05beta2\x18\x02 \x01(\x01H\x01R\x05beta2\x88\x01\x01\x12\x18\n" +
 	"\aepsilon\x18\x03 \x01(\x01R\aepsilonB\b\n" +
 	"\x06_beta1B\b\n" +
-	"\x06_beta2\"\xaf\t\n" +
+	"\x06_beta2\"\x98\n" +
+	"\n" +
 	"\x05Study\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -2415,7 +2565,9 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x12max_denied_percent\x18_ \x01(\rR\x10maxDeniedPercent\x12%\n" +
 	"\x0efailure_reason\x18` \x01(\tR\rfailureReason\x12;\n" +
 	"\x1ais_denied_percent_complete\x18a \x01(\bR\x17isDeniedPercentComplete\x120\n" +
-	"\x14measured_round_count\x18b \x01(\x04R\x12measuredRoundCount\"\x94\x01\n" +
+	"\x14measured_round_count\x18b \x01(\x04R\x12measuredRoundCount\x12)\n" +
+	"\x06tuning\x18n \x01(\v2\x11.pomona.v1.TuningR\x06tuning\x12<\n" +
+	"\x10committed_tuning\x18o \x01(\v2\x11.pomona.v1.TuningR\x0fcommittedTuning\"\x94\x01\n" +
 	"\n" +
 	"NoiseCheck\x12,\n" +
 	"\x12peak_patient_count\x18\x01 \x01(\x01R\x10peakPatientCount\x12,\n" +
@@ -2431,13 +2583,16 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"sum_sha256\x18\x05 \x01(\fR\tsumSha256\x125\n" +
 	"\n" +
 	"evaluation\x18\x06 \x01(\v2\x15.pomona.v1.EvaluationR\n" +
-	"evaluation\"\xdf\x01\n" +
+	"evaluation\"\xf1\x02\n" +
 	"\x12CreateStudyRequest\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.pomona.v1.StudySpecR\x04spec\x12'\n" +
 	"\x0finitial_weights\x18\x02 \x01(\fR\x0einitialWeights\x12,\n" +
 	"\x12allow_noisy_rounds\x18\x1e \x01(\bR\x10allowNoisyRounds\x12\x18\n" +
 	"\aproject\x18Z \x01(\tR\aproject\x12.\n" +
-	"\x13max_denied_fraction\x18[ \x01(\x01R\x11maxDeniedFraction\"=\n" +
+	"\x13max_denied_fraction\x18[ \x01(\x01R\x11maxDeniedFraction\x12M\n" +
+	"\x16staged_initial_weights\x18\x03 \x01(\v2\x17.pomona.v1.StagedPrefixR\x14stagedInitialWeights\x12)\n" +
+	"\x06tuning\x18n \x01(\v2\x11.pomona.v1.TuningR\x06tuning\x12\x16\n" +
+	"\x06bundle\x18( \x01(\fR\x06bundle\"=\n" +
 	"\x13CreateStudyResponse\x12&\n" +
 	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"'\n" +
 	"\x0fGetStudyRequest\x12\x14\n" +
@@ -2464,6 +2619,13 @@ const file_pomona_v1_study_proto_rawDesc = "" +
 	"\x13max_denied_fraction\x18Z \x01(\x01R\x11maxDeniedFractionB\x15\n" +
 	"\x13_allow_noisy_rounds\"?\n" +
 	"\x15SetStudyStateResponse\x12&\n" +
+	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"t\n" +
+	"\x12UpdateStudyRequest\x12\x14\n" +
+	"\x05study\x18\x01 \x01(\tR\x05study\x12)\n" +
+	"\x06tuning\x18\x02 \x01(\v2\x11.pomona.v1.TuningR\x06tuning\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"=\n" +
+	"\x13UpdateStudyResponse\x12&\n" +
 	"\x05study\x18\x01 \x01(\v2\x10.pomona.v1.StudyR\x05study\"\x87\x01\n" +
 	"\x13ListAttemptsRequest\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12\x1f\n" +
@@ -2536,79 +2698,95 @@ func file_pomona_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_pomona_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_pomona_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_pomona_v1_study_proto_goTypes = []any{
 	(ScoreScale)(0),               // 0: pomona.v1.ScoreScale
 	(EvaluationTask)(0),           // 1: pomona.v1.EvaluationTask
 	(StudyState)(0),               // 2: pomona.v1.StudyState
 	(*StudySpec)(nil),             // 3: pomona.v1.StudySpec
 	(*EvaluationSpec)(nil),        // 4: pomona.v1.EvaluationSpec
-	(*GroupAttribute)(nil),        // 5: pomona.v1.GroupAttribute
-	(*TensorSpec)(nil),            // 6: pomona.v1.TensorSpec
-	(*OptimizerSpec)(nil),         // 7: pomona.v1.OptimizerSpec
-	(*SGDSpec)(nil),               // 8: pomona.v1.SGDSpec
-	(*AdamSpec)(nil),              // 9: pomona.v1.AdamSpec
-	(*Study)(nil),                 // 10: pomona.v1.Study
-	(*NoiseCheck)(nil),            // 11: pomona.v1.NoiseCheck
-	(*ModelVersion)(nil),          // 12: pomona.v1.ModelVersion
-	(*CreateStudyRequest)(nil),    // 13: pomona.v1.CreateStudyRequest
-	(*CreateStudyResponse)(nil),   // 14: pomona.v1.CreateStudyResponse
-	(*GetStudyRequest)(nil),       // 15: pomona.v1.GetStudyRequest
-	(*GetStudyResponse)(nil),      // 16: pomona.v1.GetStudyResponse
-	(*ListStudiesRequest)(nil),    // 17: pomona.v1.ListStudiesRequest
-	(*StudyCursor)(nil),           // 18: pomona.v1.StudyCursor
-	(*ListStudiesResponse)(nil),   // 19: pomona.v1.ListStudiesResponse
-	(*SetStudyStateRequest)(nil),  // 20: pomona.v1.SetStudyStateRequest
-	(*SetStudyStateResponse)(nil), // 21: pomona.v1.SetStudyStateResponse
-	(*ListAttemptsRequest)(nil),   // 22: pomona.v1.ListAttemptsRequest
-	(*ListAttemptsResponse)(nil),  // 23: pomona.v1.ListAttemptsResponse
-	(*GetModelRequest)(nil),       // 24: pomona.v1.GetModelRequest
-	(*GetModelResponse)(nil),      // 25: pomona.v1.GetModelResponse
-	(*ListModelsRequest)(nil),     // 26: pomona.v1.ListModelsRequest
-	(*ListModelsResponse)(nil),    // 27: pomona.v1.ListModelsResponse
-	(*PinModelRequest)(nil),       // 28: pomona.v1.PinModelRequest
-	(*PinModelResponse)(nil),      // 29: pomona.v1.PinModelResponse
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
-	(OutcomeState)(0),             // 32: pomona.v1.OutcomeState
-	(*Evaluation)(nil),            // 33: pomona.v1.Evaluation
-	(*Outcome)(nil),               // 34: pomona.v1.Outcome
-	(*EvaluationReport)(nil),      // 35: pomona.v1.EvaluationReport
+	(*TensorSpec)(nil),            // 5: pomona.v1.TensorSpec
+	(*OptimizerSpec)(nil),         // 6: pomona.v1.OptimizerSpec
+	(*SGDSpec)(nil),               // 7: pomona.v1.SGDSpec
+	(*AdamSpec)(nil),              // 8: pomona.v1.AdamSpec
+	(*Study)(nil),                 // 9: pomona.v1.Study
+	(*NoiseCheck)(nil),            // 10: pomona.v1.NoiseCheck
+	(*ModelVersion)(nil),          // 11: pomona.v1.ModelVersion
+	(*CreateStudyRequest)(nil),    // 12: pomona.v1.CreateStudyRequest
+	(*CreateStudyResponse)(nil),   // 13: pomona.v1.CreateStudyResponse
+	(*GetStudyRequest)(nil),       // 14: pomona.v1.GetStudyRequest
+	(*GetStudyResponse)(nil),      // 15: pomona.v1.GetStudyResponse
+	(*ListStudiesRequest)(nil),    // 16: pomona.v1.ListStudiesRequest
+	(*StudyCursor)(nil),           // 17: pomona.v1.StudyCursor
+	(*ListStudiesResponse)(nil),   // 18: pomona.v1.ListStudiesResponse
+	(*SetStudyStateRequest)(nil),  // 19: pomona.v1.SetStudyStateRequest
+	(*SetStudyStateResponse)(nil), // 20: pomona.v1.SetStudyStateResponse
+	(*UpdateStudyRequest)(nil),    // 21: pomona.v1.UpdateStudyRequest
+	(*UpdateStudyResponse)(nil),   // 22: pomona.v1.UpdateStudyResponse
+	(*ListAttemptsRequest)(nil),   // 23: pomona.v1.ListAttemptsRequest
+	(*ListAttemptsResponse)(nil),  // 24: pomona.v1.ListAttemptsResponse
+	(*GetModelRequest)(nil),       // 25: pomona.v1.GetModelRequest
+	(*GetModelResponse)(nil),      // 26: pomona.v1.GetModelResponse
+	(*ListModelsRequest)(nil),     // 27: pomona.v1.ListModelsRequest
+	(*ListModelsResponse)(nil),    // 28: pomona.v1.ListModelsResponse
+	(*PinModelRequest)(nil),       // 29: pomona.v1.PinModelRequest
+	(*PinModelResponse)(nil),      // 30: pomona.v1.PinModelResponse
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*DataSpec)(nil),              // 33: pomona.v1.DataSpec
+	(*CodeSpec)(nil),              // 34: pomona.v1.CodeSpec
+	(*Statistic)(nil),             // 35: pomona.v1.Statistic
+	(*GroupAttribute)(nil),        // 36: pomona.v1.GroupAttribute
+	(OutcomeState)(0),             // 37: pomona.v1.OutcomeState
+	(*Tuning)(nil),                // 38: pomona.v1.Tuning
+	(*Evaluation)(nil),            // 39: pomona.v1.Evaluation
+	(*StagedPrefix)(nil),          // 40: pomona.v1.StagedPrefix
+	(*Outcome)(nil),               // 41: pomona.v1.Outcome
+	(*EvaluationReport)(nil),      // 42: pomona.v1.EvaluationReport
 }
 var file_pomona_v1_study_proto_depIdxs = []int32{
-	6,  // 0: pomona.v1.StudySpec.tensors:type_name -> pomona.v1.TensorSpec
-	30, // 1: pomona.v1.StudySpec.period:type_name -> google.protobuf.Duration
-	31, // 2: pomona.v1.StudySpec.start_time:type_name -> google.protobuf.Timestamp
-	30, // 3: pomona.v1.StudySpec.join_timeout:type_name -> google.protobuf.Duration
-	30, // 4: pomona.v1.StudySpec.upload_timeout:type_name -> google.protobuf.Duration
-	7,  // 5: pomona.v1.StudySpec.optimizer:type_name -> pomona.v1.OptimizerSpec
+	5,  // 0: pomona.v1.StudySpec.tensors:type_name -> pomona.v1.TensorSpec
+	31, // 1: pomona.v1.StudySpec.period:type_name -> google.protobuf.Duration
+	32, // 2: pomona.v1.StudySpec.start_time:type_name -> google.protobuf.Timestamp
+	31, // 3: pomona.v1.StudySpec.join_timeout:type_name -> google.protobuf.Duration
+	31, // 4: pomona.v1.StudySpec.upload_timeout:type_name -> google.protobuf.Duration
+	6,  // 5: pomona.v1.StudySpec.optimizer:type_name -> pomona.v1.OptimizerSpec
 	4,  // 6: pomona.v1.StudySpec.evaluation:type_name -> pomona.v1.EvaluationSpec
-	1,  // 7: pomona.v1.EvaluationSpec.task:type_name -> pomona.v1.EvaluationTask
-	0,  // 8: pomona.v1.EvaluationSpec.score_scale:type_name -> pomona.v1.ScoreScale
-	5,  // 9: pomona.v1.EvaluationSpec.group_by:type_name -> pomona.v1.GroupAttribute
-	8,  // 10: pomona.v1.OptimizerSpec.sgd:type_name -> pomona.v1.SGDSpec
-	9,  // 11: pomona.v1.OptimizerSpec.adam:type_name -> pomona.v1.AdamSpec
-	2,  // 12: pomona.v1.Study.state:type_name -> pomona.v1.StudyState
-	32, // 13: pomona.v1.Study.undecided_state:type_name -> pomona.v1.OutcomeState
-	11, // 14: pomona.v1.Study.noise_check:type_name -> pomona.v1.NoiseCheck
-	33, // 15: pomona.v1.ModelVersion.evaluation:type_name -> pomona.v1.Evaluation
-	3,  // 16: pomona.v1.CreateStudyRequest.spec:type_name -> pomona.v1.StudySpec
-	10, // 17: pomona.v1.CreateStudyResponse.study:type_name -> pomona.v1.Study
-	10, // 18: pomona.v1.GetStudyResponse.study:type_name -> pomona.v1.Study
-	18, // 19: pomona.v1.ListStudiesRequest.cursors:type_name -> pomona.v1.StudyCursor
-	10, // 20: pomona.v1.ListStudiesResponse.studies:type_name -> pomona.v1.Study
-	18, // 21: pomona.v1.ListStudiesResponse.next_cursors:type_name -> pomona.v1.StudyCursor
-	2,  // 22: pomona.v1.SetStudyStateRequest.state:type_name -> pomona.v1.StudyState
-	10, // 23: pomona.v1.SetStudyStateResponse.study:type_name -> pomona.v1.Study
-	34, // 24: pomona.v1.ListAttemptsResponse.attempts:type_name -> pomona.v1.Outcome
-	12, // 25: pomona.v1.GetModelResponse.model:type_name -> pomona.v1.ModelVersion
-	35, // 26: pomona.v1.GetModelResponse.evaluation_report:type_name -> pomona.v1.EvaluationReport
-	12, // 27: pomona.v1.ListModelsResponse.models:type_name -> pomona.v1.ModelVersion
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	33, // 7: pomona.v1.StudySpec.data:type_name -> pomona.v1.DataSpec
+	34, // 8: pomona.v1.StudySpec.code:type_name -> pomona.v1.CodeSpec
+	35, // 9: pomona.v1.StudySpec.statistics:type_name -> pomona.v1.Statistic
+	1,  // 10: pomona.v1.EvaluationSpec.task:type_name -> pomona.v1.EvaluationTask
+	0,  // 11: pomona.v1.EvaluationSpec.score_scale:type_name -> pomona.v1.ScoreScale
+	36, // 12: pomona.v1.EvaluationSpec.group_by:type_name -> pomona.v1.GroupAttribute
+	7,  // 13: pomona.v1.OptimizerSpec.sgd:type_name -> pomona.v1.SGDSpec
+	8,  // 14: pomona.v1.OptimizerSpec.adam:type_name -> pomona.v1.AdamSpec
+	2,  // 15: pomona.v1.Study.state:type_name -> pomona.v1.StudyState
+	37, // 16: pomona.v1.Study.undecided_state:type_name -> pomona.v1.OutcomeState
+	10, // 17: pomona.v1.Study.noise_check:type_name -> pomona.v1.NoiseCheck
+	38, // 18: pomona.v1.Study.tuning:type_name -> pomona.v1.Tuning
+	38, // 19: pomona.v1.Study.committed_tuning:type_name -> pomona.v1.Tuning
+	39, // 20: pomona.v1.ModelVersion.evaluation:type_name -> pomona.v1.Evaluation
+	3,  // 21: pomona.v1.CreateStudyRequest.spec:type_name -> pomona.v1.StudySpec
+	40, // 22: pomona.v1.CreateStudyRequest.staged_initial_weights:type_name -> pomona.v1.StagedPrefix
+	38, // 23: pomona.v1.CreateStudyRequest.tuning:type_name -> pomona.v1.Tuning
+	9,  // 24: pomona.v1.CreateStudyResponse.study:type_name -> pomona.v1.Study
+	9,  // 25: pomona.v1.GetStudyResponse.study:type_name -> pomona.v1.Study
+	17, // 26: pomona.v1.ListStudiesRequest.cursors:type_name -> pomona.v1.StudyCursor
+	9,  // 27: pomona.v1.ListStudiesResponse.studies:type_name -> pomona.v1.Study
+	17, // 28: pomona.v1.ListStudiesResponse.next_cursors:type_name -> pomona.v1.StudyCursor
+	2,  // 29: pomona.v1.SetStudyStateRequest.state:type_name -> pomona.v1.StudyState
+	9,  // 30: pomona.v1.SetStudyStateResponse.study:type_name -> pomona.v1.Study
+	38, // 31: pomona.v1.UpdateStudyRequest.tuning:type_name -> pomona.v1.Tuning
+	9,  // 32: pomona.v1.UpdateStudyResponse.study:type_name -> pomona.v1.Study
+	41, // 33: pomona.v1.ListAttemptsResponse.attempts:type_name -> pomona.v1.Outcome
+	11, // 34: pomona.v1.GetModelResponse.model:type_name -> pomona.v1.ModelVersion
+	42, // 35: pomona.v1.GetModelResponse.evaluation_report:type_name -> pomona.v1.EvaluationReport
+	11, // 36: pomona.v1.ListModelsResponse.models:type_name -> pomona.v1.ModelVersion
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_study_proto_init() }
@@ -2616,22 +2794,26 @@ func file_pomona_v1_study_proto_init() {
 	if File_pomona_v1_study_proto != nil {
 		return
 	}
+	file_pomona_v1_code_proto_init()
 	file_pomona_v1_outcome_proto_init()
+	file_pomona_v1_staging_proto_init()
+	file_pomona_v1_statistics_proto_init()
+	file_pomona_v1_tuning_proto_init()
 	file_pomona_v1_study_proto_msgTypes[0].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[4].OneofWrappers = []any{
+	file_pomona_v1_study_proto_msgTypes[3].OneofWrappers = []any{
 		(*OptimizerSpec_Sgd)(nil),
 		(*OptimizerSpec_Adam)(nil),
 	}
-	file_pomona_v1_study_proto_msgTypes[6].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[17].OneofWrappers = []any{}
-	file_pomona_v1_study_proto_msgTypes[21].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[5].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[16].OneofWrappers = []any{}
+	file_pomona_v1_study_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_study_proto_rawDesc), len(file_pomona_v1_study_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

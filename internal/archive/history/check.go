@@ -22,12 +22,27 @@ type Check struct {
 	// ReportDamage receives a [CopyError] for each missing or damaged copy, unless that location lacks its parent too.
 	// It may be nil.
 	ReportDamage func(error)
+	// ReportLoss receives each object that has no intact copy. It may be nil.
+	ReportLoss func(Loss)
 	// AfterRead receives the size of each object that needed no repair, and may sleep. It may be nil.
 	AfterRead func(sizeBytes int)
 }
 
 // ErrLost is in the error for an object of which no location has an intact copy.
 var ErrLost = errors.New("a part of the history is lost")
+
+// Loss is an object of which no location had an intact copy.
+type Loss struct {
+	// Err names the object, and the failure of each copy.
+	Err error
+
+	id objectID
+	// object is nil for a part.
+	object *statev1.HistoryObject
+}
+
+// GetName returns the object's name in a location.
+func (loss Loss) GetName() string { return loss.id.name }
 
 // CheckTree reads each location's copy of the objects and of those below them. It continues after an object that is
 // lost, and then returns an [ErrLost]. Any other error is the failure of a location, which ends the check.
@@ -38,10 +53,16 @@ func (store Store) CheckTree(ctx context.Context, objects []*statev1.HistoryObje
 			return err
 		}
 	}
-	if len(walk.losses) > 0 {
-		return errors.Join(append([]error{ErrLost}, walk.losses...)...)
+	return walk.joinLosses()
+}
+
+// CheckLoss is [Store.CheckTree] for the object of loss.
+func (store Store) CheckLoss(ctx context.Context, loss Loss, check Check) error {
+	walk := &treeWalk{store: store, Check: check}
+	if err := walk.checkObject(ctx, loss.id, loss.object, nil); err != nil {
+		return err
 	}
-	return nil
+	return walk.joinLosses()
 }
 
 type treeWalk struct {
@@ -51,8 +72,15 @@ type treeWalk struct {
 	losses []error
 }
 
-// maxLossCount bounds the objects that one error names.
-const maxLossCount = 20
+// MaxLossCount bounds the objects that one error names.
+const MaxLossCount = 20
+
+func (walk *treeWalk) joinLosses() error {
+	if len(walk.losses) > 0 {
+		return errors.Join(append([]error{ErrLost}, walk.losses...)...)
+	}
+	return nil
+}
 
 // checkObject takes a nil object for a part. incomplete names the locations that lack the object's parent.
 func (walk *treeWalk) checkObject(ctx context.Context, id objectID, object *statev1.HistoryObject, incomplete []string) error {
@@ -76,7 +104,7 @@ func (walk *treeWalk) checkObject(ctx context.Context, id objectID, object *stat
 	if intact.stored == nil {
 		var failures []error
 		if intact, failures = (Store{Key: walk.store.Key, Locations: walk.Sources}).readAnyCopy(ctx, id); intact.err != nil {
-			return walk.recordLoss(intact.err, damaged, failures)
+			return walk.recordLoss(Loss{intact.err, id, object}, damaged, failures)
 		}
 	}
 	if len(damaged) == 0 && walk.AfterRead != nil {
@@ -98,15 +126,18 @@ func (walk *treeWalk) checkObject(ctx context.Context, id objectID, object *stat
 }
 
 // recordLoss returns the failure of a source that may have the object, if there is one.
-func (walk *treeWalk) recordLoss(loss error, damaged []objectCopy, sourceFailures []error) error {
+func (walk *treeWalk) recordLoss(loss Loss, damaged []objectCopy, sourceFailures []error) error {
 	if index := slices.IndexFunc(sourceFailures, func(err error) bool { return !repository.IsDamage(err) }); index >= 0 {
 		return sourceFailures[index]
 	}
 	for _, read := range damaged {
-		loss = errors.Join(read.err, loss)
+		loss.Err = errors.Join(read.err, loss.Err)
 	}
-	if len(walk.losses) < maxLossCount {
-		walk.losses = append(walk.losses, loss)
+	if walk.ReportLoss != nil {
+		walk.ReportLoss(loss)
+	}
+	if len(walk.losses) < MaxLossCount {
+		walk.losses = append(walk.losses, loss.Err)
 	}
 	return nil
 }

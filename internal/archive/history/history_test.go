@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -313,5 +314,36 @@ func TestKeysOutsideTheWindow(t *testing.T) {
 	f.compareQuery(decision.MakeTransactionSubject(openings["plain"].Id))
 	if result, err := f.applyToSealing(openings["plain"]); err != nil || result.Outcome.State != pomonav1.OutcomeState_OUTCOME_STATE_OPEN {
 		t.Errorf("a forgotten key without a time has the result %v, expected a new transaction", result)
+	}
+}
+
+// hungLocation counts its reads, each of which would cost a caller a timeout.
+type hungLocation struct {
+	*memoryLocation
+
+	readCount atomic.Int64
+}
+
+func (location *hungLocation) GetObject(context.Context, string) ([]byte, error) {
+	location.readCount.Add(1)
+	return nil, context.DeadlineExceeded
+}
+
+func TestQueryAvoidsALocationThatFailsWhileItRuns(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	f.runRandomCommands(400)
+	testutil.RequireNoError(t, f.runSealer())
+	hung := &hungLocation{memoryLocation: f.locations[0]}
+	f.reader = NewReader(func(decisionGroup uint32) Store {
+		store := f.openStore(decisionGroup)
+		if store.Locations[0].Store = hung; hung.readCount.Load() > 0 {
+			slices.Reverse(store.Locations)
+		}
+		return store
+	}, func(uint32, *statev1.HistoryObject) {})
+	f.compareQuery(&pomonav1.ListAuditRecordsRequest{})
+	if readCount := hung.readCount.Load(); readCount != 1 {
+		t.Errorf("the failed location was read %d times, expected 1", readCount)
 	}
 }

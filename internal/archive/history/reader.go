@@ -41,7 +41,7 @@ type Reader struct {
 	indexes   *lru.Cache[string, *flight.Flight[*statev1.HistoryIndex]]
 }
 
-// NewReader returns a reader of the locations that openStore returns at each query. onDamage must not block. It receives
+// NewReader returns a reader of the locations that openStore returns at each read. onDamage must not block. It receives
 // an object of which some copy is missing or damaged, or an index with such a part.
 func NewReader(openStore func(decisionGroup uint32) Store, onDamage func(decisionGroup uint32, object *statev1.HistoryObject)) *Reader {
 	reader := &Reader{openStore: openStore, onDamage: onDamage}
@@ -94,7 +94,8 @@ func (reader *Reader) CompleteResult(
 
 // readObject reads and decodes any intact copy. owner is the object itself, or the index of a part.
 func readObject[Value any](ctx context.Context, state *lookup, id objectID, owner *statev1.HistoryObject, decode func([]byte) (Value, error)) (Value, error) {
-	intact, failures := state.store.readAnyCopy(ctx, id)
+	// A location may have begun to hang since the start of the query, and would then delay each of its objects.
+	intact, failures := state.openStore(state.store.DecisionGroup).readAnyCopy(ctx, id)
 	if slices.ContainsFunc(failures, repository.IsDamage) {
 		state.onDamage(state.store.DecisionGroup, owner)
 	}

@@ -332,7 +332,7 @@ func (state *preparation) prepareDecisionGroup(
 	}
 	layout := sharding.Layout{DecisionGroupCount: int(state.backup.Index.DecisionGroupCount)}
 	for _, reserved := range state.transactions {
-		if layout.GetDecisionGroup(reserved.Key) == id {
+		if layout.HashName(reserved.Key) == id {
 			transactionID := &pomonav1.TransactionID{Hospital: reserved.Hospital, Key: reserved.Key}
 			restorer.ReserveTransactionKey(transactionID, reserved.RequestDigest, reserved.OpenTimeUnixMs)
 		}
@@ -371,7 +371,7 @@ func (state *preparation) prepareDecisionGroup(
 func (state *preparation) listChargingStudies(id sharding.GroupID) (names []string) {
 	for _, shard := range state.shards {
 		for _, name := range shard.studyNames {
-			if backup.GetLayout(state.backup.Index).GetDecisionGroup(name) == id {
+			if backup.GetLayout(state.backup.Index).HashName(name) == id {
 				names = append(names, name)
 			}
 		}

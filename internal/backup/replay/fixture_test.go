@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,7 +60,9 @@ type testLedger struct {
 	archivedVersions map[uint64]bool
 	// laterSnapshot is nil unless takeLaterSnapshot was called.
 	laterSnapshot statestore.MemoryStore
-	lastID        uint64
+	// replaysDecisionsFirst reverses the order in which the logs are read.
+	replaysDecisionsFirst bool
+	lastID                uint64
 }
 
 func openLedger(t reporter, stores map[sharding.GroupID]statestore.Store) *testLedger {
@@ -279,6 +282,9 @@ func (source cutSource) OpenSnapshot(_ context.Context, id sharding.GroupID) (st
 }
 
 func (source cutSource) ReadLogs(_ context.Context, ids []sharding.GroupID, apply func(sharding.GroupID, [][]byte) error) error {
+	if ids = slices.Clone(ids); source.replaysDecisionsFirst {
+		slices.Reverse(ids)
+	}
 	for _, id := range ids {
 		if id == decisionID && source.laterSnapshot != nil {
 			continue

@@ -36,7 +36,7 @@ const (
 	maxOpenShardCount = 64
 	// flushIntervalBytes of commands separate two flushes of a group, which release what it keeps for the next one.
 	flushIntervalBytes = 256 << 20
-	// publicationIntervalEntries separate two updates of a shard's queuePositions.
+	// publicationIntervalEntries separate two updates of a group's queuePositions or floorSequence.
 	publicationIntervalEntries = 64
 )
 
@@ -68,6 +68,9 @@ type group struct {
 	queuePositions []atomic.Uint64
 	// recovery is set for a decision group. earlierRecovery is set only by [Ledger.recoverEarlierDecisions].
 	recovery, earlierRecovery *decision.Recovery
+	// floorSequence is set for a decision group. The shards' replays read it concurrently, to prune their directHolds.
+	floorSequence atomic.Uint64
+	directHolds   []directHold
 }
 
 // Ledger is every group's state at the end of its archived log.
@@ -103,7 +106,7 @@ func Replay(ctx context.Context, source Source, layout sharding.Layout, parallel
 		}
 		if err := ledger.visitGroups(ctx, shards, func(shard *group) error {
 			shard.references = shard.machine.StateMachine.(*budget.Shard).ListReferences()
-			if shard.publishQueuePositions(); len(ledger.shards) > maxOpenShardCount {
+			if shard.publishProgress(); len(ledger.shards) > maxOpenShardCount {
 				shard.closeMachine()
 			}
 			return nil
@@ -138,12 +141,15 @@ func (ledger *Ledger) startReplay(opened *group) error {
 	if err := opened.openMachine(); err != nil {
 		return err
 	}
-	if machine, isDecisionGroup := opened.machine.StateMachine.(*decision.Group); isDecisionGroup {
+	switch machine := opened.machine.StateMachine.(type) {
+	case *budget.Shard:
+		ledger.observeHolds(opened, machine)
+	case *decision.Group:
 		opened.recovery = machine.StartRecovery(func(shard uint32) uint64 {
 			return ledger.shards[shard].queuePositions[opened.id.GetIndex()].Load()
 		})
 	}
-	opened.publishQueuePositions()
+	opened.publishProgress()
 	return nil
 }
 
@@ -181,12 +187,15 @@ func (group *group) applyEntry(commands [][]byte) {
 		group.unflushedBytes = 0
 	}
 	if group.entryCount++; group.entryCount%publicationIntervalEntries == 0 {
-		group.publishQueuePositions()
+		group.publishProgress()
 	}
 }
 
-// publishQueuePositions does nothing unless the group is a shard.
-func (group *group) publishQueuePositions() {
+// publishProgress tells the other groups' replays what they need not keep.
+func (group *group) publishProgress() {
+	if group.recovery != nil {
+		group.floorSequence.Store(group.recovery.GetFloorSequence())
+	}
 	for index := range group.queuePositions {
 		group.queuePositions[index].Store(group.machine.StateMachine.(*budget.Shard).GetQueuePosition(uint32(index)))
 	}

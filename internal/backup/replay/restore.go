@@ -75,6 +75,8 @@ type Result struct {
 	Summary
 	// Stores has each group's flushed key space.
 	Stores map[sharding.GroupID]statestore.Store
+	// LatestVersions has each study's latest version, by decision group.
+	LatestVersions map[sharding.GroupID]map[string]uint64
 	// LostPlacement is nil if the lost ledger never ran. It also has the nodes that were removed before earlier restores.
 	LostPlacement *statev1.Placement
 }
@@ -90,6 +92,10 @@ type restoration struct {
 	withdrawals [][]byte
 	// firstSequences is by decision group.
 	firstSequences []uint64
+	// groupsByStudy has the owner of each study that a shard has charged.
+	groupsByStudy map[string]sharding.GroupID
+	// Every decision group gets all of lostKeyDigests, because a digest does not tell which one owns its key now.
+	lostKeyDigests [][]byte
 
 	mutex  sync.Mutex
 	result Result
@@ -103,15 +109,19 @@ type restoration struct {
 func (ledger *Ledger) Restore(ctx context.Context, plan Plan) (*Result, error) {
 	shardCount := len(ledger.shards)
 	state := &restoration{
-		Ledger: ledger, plan: plan, firstSequences: make([]uint64, len(ledger.decisionGroups)),
+		Ledger: ledger, plan: plan, firstSequences: make([]uint64, len(ledger.decisionGroups)), lostKeyDigests: ledger.listLostKeyDigests(),
 		suspensions: make([][]*statev1.UpdateMerge, shardCount), withdrawals: make([][]byte, shardCount),
 		decisions: make([][]*statev1.RecoveredDecision, shardCount), unrecordedUnitsByOrder: make([]uint64, accounting.MaxOrder+1),
 		result: Result{
-			Stores:  map[sharding.GroupID]statestore.Store{},
-			Summary: Summary{RewoundStudies: map[string]uint64{}, ChargedShares: map[string]float64{}},
+			Stores:         map[sharding.GroupID]statestore.Store{},
+			LatestVersions: map[sharding.GroupID]map[string]uint64{},
+			Summary:        Summary{RewoundStudies: map[string]uint64{}, ChargedShares: map[string]float64{}},
 		},
 	}
 	if err := ledger.catalog.run(state.restoreCatalog); err != nil {
+		return nil, err
+	}
+	if err := state.restoreDelegations(); err != nil {
 		return nil, err
 	}
 	restoreDecisionGroup := func(restored *group) error { return state.restoreDecisionGroup(ctx, restored) }
@@ -172,11 +182,12 @@ func (state *restoration) restoreDecisionGroup(ctx context.Context, restored *gr
 	apply := func(command *statev1.DecisionCommand) { restored.applyCommand(command, &statev1.DecisionResult{}) }
 	command := &statev1.RestoreGroup{
 		RestoreId: state.plan.RestoreID, FirstSequence: recovery.GetNextSequence(), PausesStudies: state.plan.Bound != Bound{},
+		LostKeyDigests: state.lostKeyDigests,
 	}
 	for _, shard := range state.shards {
 		command.FirstSequence = max(command.FirstSequence, shard.references.NextSequences[index])
 		for _, name := range shard.references.StudyNames {
-			if state.layout.GetDecisionGroup(name) == restored.id {
+			if state.groupsByStudy[name] == restored.id {
 				command.ChargingStudies = append(command.ChargingStudies, name)
 			}
 		}
@@ -208,7 +219,10 @@ func (state *restoration) restoreDecisionGroup(ctx context.Context, restored *gr
 	restoredStudies := listStudies(restored)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	latestVersions := map[string]uint64{}
+	state.result.LatestVersions[restored.id] = latestVersions
 	for position, study := range restoredStudies {
+		latestVersions[study.Name] = study.LatestVersion
 		state.result.SkippedRoundCount += study.CurrentRound - lostStudies[position].CurrentRound
 		if study.LatestVersion != lostStudies[position].LatestVersion {
 			state.result.RewoundStudies[study.Name] = study.LatestVersion

@@ -25,8 +25,9 @@ type Key struct {
 	identity  *age.HybridIdentity
 	recipient age.Recipient
 	digestKey []byte
-	encoder   *zstd.Encoder
-	decoder   *zstd.Decoder
+	// encoder is nil in the result of WithoutCompression.
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
 }
 
 // MaxKeyBytes is far above the size of a key file.
@@ -61,6 +62,14 @@ func ParseKey(file []byte) (*Key, error) {
 	return key, errors.Join(digestErr, encoderErr, decoderErr)
 }
 
+// WithoutCompression returns the same key for sealing models. Noised weights do not compress, and the attempt would take most
+// of the time. Any key opens the result.
+func (key *Key) WithoutCompression() *Key {
+	copied := *key
+	copied.encoder = nil
+	return &copied
+}
+
 // computeDigest covers collection, so that a chunk is never accepted as an index.
 func (key *Key) computeDigest(collection string, content []byte) []byte {
 	digest := hmac.New(sha256.New, key.digestKey)
@@ -74,7 +83,11 @@ var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (key *Key) encryptObject(content []byte) ([]byte, error) {
 	compressed := compressionBuffers.Get().(*[]byte)
 	defer compressionBuffers.Put(compressed)
-	*compressed = key.encoder.EncodeAll(content, slices.Grow((*compressed)[:0], key.encoder.MaxEncodedSize(len(content))))
+	if key.encoder == nil {
+		*compressed = appendRawFrame((*compressed)[:0], content)
+	} else {
+		*compressed = key.encoder.EncodeAll(content, slices.Grow((*compressed)[:0], key.encoder.MaxEncodedSize(len(content))))
+	}
 	// age adds a header of under 2 KiB, and 16 bytes to each 64 KiB.
 	object := bytes.NewBuffer(make([]byte, 0, len(*compressed)+len(*compressed)/4096+2048))
 	writer, err := age.Encrypt(object, key.recipient)
@@ -84,6 +97,24 @@ func (key *Key) encryptObject(content []byte) ([]byte, error) {
 	_, err = writer.Write(*compressed)
 	err = errors.Join(err, writer.Close())
 	return object.Bytes(), err
+}
+
+// appendRawFrame appends a Zstandard frame whose blocks are not compressed. content must not be empty.
+func appendRawFrame(frame, content []byte) []byte {
+	const maxBlockBytes, blockHeaderBytes = 128 << 10, 3
+	frame = slices.Grow(frame, zstd.HeaderMaxSize+len(content)+blockHeaderBytes*(1+len(content)/maxBlockBytes))
+	// AppendTo does not fail.
+	frame, _ = (&zstd.Header{WindowSize: maxBlockBytes, HasFCS: true, FrameContentSize: uint64(len(content))}).AppendTo(frame)
+	for len(content) > 0 {
+		// A block's header has its size above two zero bits for the type, and a bit that marks the last block.
+		size := min(len(content), maxBlockBytes)
+		header := size << 3
+		if size == len(content) {
+			header |= 1
+		}
+		frame, content = append(append(frame, byte(header), byte(header>>8), byte(header>>16)), content[:size]...), content[size:]
+	}
+	return frame
 }
 
 func (key *Key) decryptObject(object []byte) ([]byte, error) {

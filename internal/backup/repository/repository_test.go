@@ -192,3 +192,15 @@ func FuzzReadIndex(f *testing.F) {
 		}
 	})
 }
+
+func TestUncompressedObjectOpensWithTheOrdinaryKey(t *testing.T) {
+	key := testutil.Must(ParseKey(testutil.Must(GenerateKey())))
+	// The HMAC adds 32 bytes, so the middle sizes surround a whole block.
+	for _, size := range []int{0, 300, 128<<10 - 33, 128<<10 - 32, 128<<10 - 31, 1 << 20} {
+		content := bytes.Repeat([]byte{7}, size)
+		object := testutil.Must(key.WithoutCompression().SealObject("name", slices.Clone(content)))
+		if opened, err := key.OpenObject("name", object); err != nil || !bytes.Equal(opened, content) || len(object) < size {
+			t.Errorf("%d bytes are sealed in %d, and open as %d with error %v", size, len(object), len(opened), err)
+		}
+	}
+}

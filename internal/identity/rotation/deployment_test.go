@@ -187,6 +187,12 @@ pomona manifest draft --revoke researcher/bob --config stale/admin.toml --out st
 	if draft := testutil.Must(identity.ParseDraft(testutil.Must(os.ReadFile(consortium.getPath("stale/draft.json"))))); draft.Sequence != 4 {
 		t.Errorf("the draft's sequence is %d, expected 4", draft.Sequence)
 	}
+	// A trustee whose file has missed it is told how to update that file.
+	const staleSignCommand = `pomona manifest sign stale/draft.json --key stale/trustee-manifest.key --manifest stale/manifest.json ` +
+		`--digest $(pomona manifest show stale/draft.json | sed -n 's/^Digest: //p')`
+	consortium.runScript("cp north/trustee-manifest.key stale; cp first-manifest.json stale/manifest.json")
+	consortium.expectRefusal(staleSignCommand, "pomona manifest show --config FILE")
+	consortium.runScript("pomona manifest show --config stale/admin.toml; " + staleSignCommand)
 	testutil.RequireNoError(t, os.RemoveAll(consortium.getPath("stale")))
 	consortium.waitForRound(everyHospital...)
 
@@ -228,8 +234,13 @@ pomona manifest draft --revoke researcher/bob --config stale/admin.toml --out st
 	consortium.runScript(
 		"pomona audit verify first.jsonl --live; pomona audit verify-receipt first-receipt.json; pomona audit export > last.jsonl")
 	consortium.expectRefusal("pomona audit verify last.jsonl --manifest first-manifest.json", "no trustee quorum")
-	consortium.runScript(
-		"pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key")
+	const initCommand = "pomona init operator/cluster.toml --dir operator/cluster --manifest operator/manifest.json --ca-key operator/ca.key"
+	if output := consortium.runScript(initCommand); !strings.Contains(output, "Keep a copy of operator/cluster/backup.key") {
+		t.Errorf("the output of init is %q, expected the path of the archive's key", output)
+	}
+	if output := consortium.runScript("mv operator/cluster/backup.key .; " + initCommand); strings.Contains(output, "backup.key") {
+		t.Errorf("the output of init is %q, expected no path of a missing key", output)
+	}
 	consortium.waitForManifest(6)
 	consortium.expectRefusal("pomona certificate issue stolen.crt --ca-key operator/ca.key", "is revoked")
 	consortium.checkSecondLedger()

@@ -234,13 +234,20 @@ func (controller *Controller) refuseCall(request Request) error {
 		"the ledger node is overloaded, and the calls of %s exceed their share", request.Tenant))
 }
 
+// IsQuorumDistant reports whether the round trip to a quorum is longer than within one site or region.
+func (controller *Controller) IsQuorumDistant() bool {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	return controller.backlog.MinRoundTrip > localRoundTrip
+}
+
 // UpdateLimit adapts the limits to a new measurement.
 func (controller *Controller) UpdateLimit(backlog Backlog) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	controller.backlog = backlog
 	resource, pressure := backlog.findBottleneck()
-	controller.updateRounds(max(backlog.getLogDelay(), backlog.PeerDelay), pressure)
+	controller.updateRounds(max(backlog.getLogDelay(), backlog.PeerDelay), backlog.MinRoundTrip, pressure)
 	roundPressure := pressure
 	controller.usage.decayCosts()
 	controller.burstAllowance = minCostLimit + controller.usage.sumCosts()
@@ -248,8 +255,8 @@ func (controller *Controller) UpdateLimit(backlog Backlog) {
 		pressure *= dominantTargetDivisor
 	}
 	controller.updateGroupLanes(roundPressure, pressure)
-	controller.smallPool.updateLimit(pressure)
-	controller.largePool.updateLimit(pressure)
+	controller.smallPool.updateLimit(pressure, backlog.MinRoundTrip)
+	controller.largePool.updateLimit(pressure, backlog.MinRoundTrip)
 	if pressure > 1 {
 		controller.bottleneck = resource
 	}

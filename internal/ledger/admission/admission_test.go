@@ -186,6 +186,34 @@ func TestBurstBesideAnotherTenantStartsSlowly(t *testing.T) {
 	})
 }
 
+// The burst needs 400 calls in progress, six times the minimum.
+func TestBurstIsAdmittedAsFastAsItsCallsEndPromptly(t *testing.T) {
+	for callDuration, expectsGrowth := range map[time.Duration]bool{20 * time.Millisecond: true, promptCallDuration: false} {
+		synctest.Test(t, func(t *testing.T) {
+			controller := newControllerForCores(8)
+			_, _ = controller.AdmitCall(t.Context(), Request{Tenant: "light", Cost: 1})
+			controller.UpdateLimit(Backlog{})
+			for range 3000 {
+				go func() {
+					if finishCall, err := controller.AdmitCall(t.Context(), Request{Tenant: "flood", Cost: 1}); err == nil {
+						time.Sleep(callDuration)
+						finishCall()
+					}
+				}()
+				time.Sleep(callDuration / 400)
+			}
+			synctest.Wait()
+			controller.mutex.Lock()
+			if pool := controller.smallPool; (pool.waitingCount == 0) != expectsGrowth || (pool.limit.value > minCostLimit) != expectsGrowth {
+				t.Errorf("with calls of %v the limit is %v and %d calls wait, expected growth: %t",
+					callDuration, pool.limit.value, pool.waitingCount, expectsGrowth)
+			}
+			controller.mutex.Unlock()
+			time.Sleep(2 * maxQueueDelay)
+		})
+	}
+}
+
 func TestBurstOfDownloadsDoesNotDelaySmallCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := newControllerForCores(8)

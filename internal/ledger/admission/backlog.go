@@ -40,6 +40,8 @@ type Backlog struct {
 	SyncDelay time.Duration
 	// WriteDelay is the duration of a write of large entries to the node's own disk.
 	WriteDelay time.Duration
+	// MinRoundTrip is the recent minimum of the round trip to a quorum: the part of a commit's delay that is distance, not backlog.
+	MinRoundTrip time.Duration
 }
 
 func (backlog Backlog) getLogDelay() time.Duration { return backlog.CommitDelay + backlog.ApplyDelay }
@@ -73,6 +75,7 @@ func (controller *Controller) FollowBacklog(ctx context.Context, host ReplicaHos
 	var scheduler schedulerMeter
 	var logs logMeter
 	var peers peerMeter
+	var roundTrips roundTripMeter
 	for transport.Sleep(ctx, UpdateInterval) == nil {
 		backlog := Backlog{SchedulingDelay: scheduler.measureDelay(), SyncDelay: host.GetSyncLatency(), WriteDelay: host.GetWriteLatency()}
 		statuses, now := host.ListStatuses(), time.Now()
@@ -82,6 +85,7 @@ func (controller *Controller) FollowBacklog(ctx context.Context, host ReplicaHos
 		}
 		backlog.DelaysBySlowGroup = logs.listSlowDecisionGroups(now)
 		backlog.PeerDelay = peers.measureDelay(statuses, backlog.DelaysBySlowGroup, now)
+		backlog.MinRoundTrip = roundTrips.measureMinimum(statuses)
 		controller.UpdateLimit(backlog)
 	}
 }
@@ -110,6 +114,27 @@ func (meter *schedulerMeter) measureDelay() time.Duration {
 	meter.recentDelays = delays
 	slices.Sort(delays[:])
 	return delays[1]
+}
+
+// roundTripMeter keeps the minimum over a window that is long enough to include an instant without a backlog.
+type roundTripMeter struct {
+	samples     [30 * time.Second / UpdateInterval]time.Duration
+	sampleCount int
+}
+
+// measureMinimum takes the median of the node's groups as its sample, so that one group without a quorum has no effect.
+func (meter *roundTripMeter) measureMinimum(statuses []replication.Status) time.Duration {
+	var roundTrips []time.Duration
+	for _, status := range statuses {
+		if status.LeaderID != 0 && status.QuorumRoundTrip > 0 {
+			roundTrips = append(roundTrips, status.QuorumRoundTrip)
+		}
+	}
+	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+		meter.samples[meter.sampleCount%len(meter.samples)] = roundTrips[len(roundTrips)/2]
+		meter.sampleCount++
+	}
+	return slices.Min(meter.samples[:min(max(meter.sampleCount, 1), len(meter.samples))])
 }
 
 // logMeter derives the age of the oldest pending entries from successive samples of each log's indexes.

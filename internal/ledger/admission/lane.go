@@ -92,11 +92,11 @@ func (controller *Controller) updateGroupLanes(roundPressure, transactionPressur
 		controller.getGroupLane(id)
 	}
 	for id, lane := range controller.groupLanes {
-		lane.updateRounds(backlog.DelaysBySlowGroup[id]+backlog.ApplyDelay, roundPressure)
+		lane.updateRounds(backlog.DelaysBySlowGroup[id]+backlog.ApplyDelay, backlog.MinRoundTrip, roundPressure)
 		callCount := lane.roundPool.runningCount + lane.roundPool.waitingCount
 		_, isNeeded := backlog.DelaysBySlowGroup[id]
 		for _, pool := range []*pool{&lane.smallPool, &lane.largePool} {
-			pool.updateLimit(max(transactionPressure, lane.peakLogPressure))
+			pool.updateLimit(max(transactionPressure, lane.peakLogPressure), backlog.MinRoundTrip)
 			callCount += pool.runningCount + pool.waitingCount
 			isNeeded = isNeeded || pool.limit.value < pool.limit.idleValue && !slices.Contains(backlog.LedGroups, id)
 		}
@@ -110,7 +110,7 @@ func (controller *Controller) updateGroupLanes(roundPressure, transactionPressur
 //
 // A log's delay falls to zero whenever a large entry commits, although the disks, which every leader fills, are as
 // busy as before. So the pool follows the recent peak, or it would return to its idle limit between two entries.
-func (lane *roundLane) updateRounds(logDelay time.Duration, pressure float64) {
+func (lane *roundLane) updateRounds(logDelay, roundTrip time.Duration, pressure float64) {
 	pool := &lane.roundPool
 	logPressure := min(logDelay.Seconds()/targetLogDelay.Seconds(), maxLogPressure)
 	lane.peakLogPressure = max(lane.peakLogPressure*peakDecay, logPressure)
@@ -118,7 +118,7 @@ func (lane *roundLane) updateRounds(logDelay time.Duration, pressure float64) {
 	if lane.peakLogPressure > singleCallPressure {
 		pool.minRunningCount = 1
 	}
-	pool.updateLimit(max(pressure, lane.peakLogPressure))
+	pool.updateLimit(max(pressure, lane.peakLogPressure), roundTrip)
 	isBehindLog := lane.peakLogPressure > 1 && pool.runningCount+pool.waitingCount > 1
 	lane.rounds.finishSample(isBehindLog || pool.getLongestWait() >= backlogDelay)
 }

@@ -8,6 +8,9 @@ import (
 const (
 	// minCostLimit keeps enough calls in progress to share log entries.
 	minCostLimit = 64
+	// A call that waits for a distant quorum uses no resource. So the minimum grows in proportion to the round trip from
+	// localRoundTrip up to maxRoundTrip, and allows the same rate of calls as within one site.
+	localRoundTrip, maxRoundTrip = 4 * time.Millisecond, 100 * time.Millisecond
 	// idleCostLimitPerCore is the limit to which a pool returns while no call waits. It bounds the burst that
 	// starts before the first measurement.
 	idleCostLimitPerCore = 256
@@ -17,6 +20,8 @@ const (
 	limitGain = 0.2
 	// unusedLimitDecay multiplies, at each update, a limit above the idle one that delays no call.
 	unusedLimitDecay = 0.99
+	// A call that ends within promptCallDuration shows that the calls in progress delay nobody much.
+	promptCallDuration = 50 * time.Millisecond
 )
 
 // costLimit is the adaptive limit on the cost of one pool's calls in progress.
@@ -26,6 +31,8 @@ type costLimit struct {
 	// finishedCost and durations cover the calls that have finished since the last update.
 	finishedCost float64
 	durations    []time.Duration
+	// isInSlowStart is set from a restart until an update finds a backlog, or no call that has waited.
+	isInSlowStart bool
 }
 
 // newCostLimit multiplies the default limits and target by scale.
@@ -37,12 +44,29 @@ func newCostLimit(coreCount, scale int) costLimit {
 	}
 }
 
-func (limit *costLimit) recordCall(cost float64, duration time.Duration) {
+// getMinValue returns the lowest limit for calls whose quorum is at roundTrip.
+func (limit *costLimit) getMinValue(roundTrip time.Duration) float64 {
+	return min(limit.minValue*float64(min(max(roundTrip, localRoundTrip), maxRoundTrip))/float64(localRoundTrip), limit.idleValue)
+}
+
+// restartValue begins a slow start from the minimum, unless one is in progress.
+func (limit *costLimit) restartValue(roundTrip time.Duration) {
+	if !limit.isInSlowStart {
+		limit.value, limit.isInSlowStart = limit.getMinValue(roundTrip), true
+	}
+}
+
+// recordCall doubles the limit in each call's duration during a slow start, as TCP does its window, while calls are prompt.
+// The updates alone would take a second to admit a load that the node can easily carry.
+func (limit *costLimit) recordCall(cost float64, duration time.Duration, hasWaitingCall bool) {
 	limit.finishedCost, limit.durations = limit.finishedCost+cost, append(limit.durations, duration)
+	if limit.isInSlowStart && hasWaitingCall && duration < promptCallDuration && limit.value < limit.idleValue {
+		limit.value = min(limit.value+cost, limit.idleValue)
+	}
 }
 
 // updateValue takes the highest ratio of one of the node's delays to its target.
-func (limit *costLimit) updateValue(pressure float64, hasDelayedCall bool) {
+func (limit *costLimit) updateValue(pressure float64, roundTrip time.Duration, hasDelayedCall bool) {
 	if slices.Sort(limit.durations); len(limit.durations) > 0 {
 		pressure = max(pressure, limit.durations[len(limit.durations)/2].Seconds()/limit.targetDuration.Seconds())
 	}
@@ -53,6 +77,7 @@ func (limit *costLimit) updateValue(pressure float64, hasDelayedCall bool) {
 		maxValue = limit.value + limit.finishedCost
 	}
 	adjustedValue := limit.value * (1 + limitGain*max(1-pressure, -1))
-	limit.value = max(min(adjustedValue, max(maxValue, limit.idleValue)), limit.minValue)
+	limit.value = max(min(adjustedValue, max(maxValue, limit.idleValue)), limit.getMinValue(roundTrip))
 	limit.finishedCost, limit.durations = 0, limit.durations[:0]
+	limit.isInSlowStart = limit.isInSlowStart && hasDelayedCall && pressure <= 1
 }

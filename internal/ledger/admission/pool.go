@@ -109,8 +109,8 @@ func (pool *pool) canBypassQueue(ticket *ticket) bool {
 	return ticket.Priority == PriorityRound && ticket.Cost <= maxSmallCost && pool.smallRunningCost+ticket.Cost <= protectedCost
 }
 
-func (pool *pool) updateLimit(pressure float64) {
-	pool.limit.updateValue(pressure, pool.hasDelayedCall)
+func (pool *pool) updateLimit(pressure float64, roundTrip time.Duration) {
+	pool.limit.updateValue(pressure, roundTrip, pool.hasDelayedCall)
 	pool.hasSpareCapacity = pressure < 1
 	pool.startTickets()
 	pool.hasDelayedCall = pool.waitingCount > 0
@@ -223,7 +223,7 @@ func (pool *pool) removeTicket(removed *ticket) {
 
 // finishTicket removes a call that has started.
 func (pool *pool) finishTicket(ticket *ticket) {
-	pool.limit.recordCall(ticket.Cost, time.Since(ticket.startTime))
+	pool.limit.recordCall(ticket.Cost, time.Since(ticket.startTime), pool.waitingCount > 0)
 	pool.runningCountsByTenant[ticket.Tenant]--
 	pool.runningCount--
 	pool.runningCost -= ticket.Cost

@@ -124,6 +124,27 @@ func (controller *Controller) FindRefusal(round Round) *pomonav1.Error {
 	return nil
 }
 
+// ShedAgain returns the refusal of round if its study's previous slot was shed too, and its turn has not come. The study's
+// latest attempt already shows the reason, and two more log entries for each slot would take a large part of an overloaded
+// node. Only the leader of the study's group may call it, because another node's record of the study can be outdated.
+func (controller *Controller) ShedAgain(round Round) *pomonav1.Error {
+	round = round.applyDefaults()
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	lane := controller.selectLane(round.Group)
+	study := lane.rounds.studies[round.Study]
+	if study == nil || !study.isShed || !study.isNewSlot(round) {
+		return nil
+	}
+	credit := study.credit + lane.rounds.computeAdmittedFraction(study, lane.computeQueuedRate())
+	if credit >= 1 {
+		return nil
+	}
+	study.slot, study.decisionTime, study.credit = round.Slot, time.Now(), credit
+	controller.RecordRefusal(shedding.RoundMethod, round.Study, controller.getRoundBottleneck(round))
+	return controller.newRoundRefusal(round)
+}
+
 // AdmitRound returns nil, or the refusal of round. The decision holds for all attempts in its slot.
 func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
@@ -255,14 +276,14 @@ func (gate *roundGate) computeAdmittedFraction(study *studyDemand, queuedRate fl
 	if delayedDuration == 0 || math.IsInf(capacity, 1) {
 		return 1
 	}
-	var rates []float64
+	rates, now := make([]float64, 0, len(gate.studies)), time.Now()
 	// pendingRate would finish the remaining cost of each open round in one period. Most of that cost is in no queue
 	// yet, and by the time it is, the clients have trained.
 	var pendingRate float64
 	for _, other := range gate.studies {
 		// A study is part of the demand until it omits a slot. The eighth allows for a slow opening.
-		age := time.Since(other.decisionTime)
-		if min(age, time.Since(other.lastCallTime)) <= other.period+other.period/8 {
+		age := now.Sub(other.decisionTime)
+		if min(age, now.Sub(other.lastCallTime)) <= other.period+other.period/8 {
 			rates = append(rates, other.getRate())
 		}
 		if other.isOpen && other != study && age <= 2*other.period {
@@ -272,11 +293,11 @@ func (gate *roundGate) computeAdmittedFraction(study *studyDemand, queuedRate fl
 	// Waiting reservations count three times. That keeps their wait below a third of the target, and so within their
 	// timeout, even if clients answer at once and all of the remaining cost is in the queue.
 	excessRate := pendingRate + 2*queuedRate - targetPeriodFraction*capacity
-	slices.Sort(rates)
 	// An excess is not the fault of a study that is within its share of the capacity.
 	if study.getRate() <= capacity/float64(len(rates)) {
 		return 1
 	}
+	slices.Sort(rates)
 	remainingRate := max(capacity-excessRate, minUtilization*capacity)
 	for index, rate := range rates {
 		if share := remainingRate / float64(len(rates)-index); share < rate {

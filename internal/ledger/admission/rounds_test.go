@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // simulatedLeader is one of several controllers whose writes all reach the same disk.
@@ -54,6 +56,8 @@ func (leader *simulatedLeader) runRoundCall(t *testing.T, round Round, stage Rou
 		return false
 	}
 	defer finishCall()
+	// Calls that start at one instant would otherwise reach the disk in the scheduler's order, and a seed's result would vary.
+	time.Sleep(time.Duration(testutil.Must(strconv.Atoi(round.Study)) + 1))
 	leader.mutex.Lock()
 	leader.writeTimes = append(leader.writeTimes, time.Now())
 	leader.mutex.Unlock()
@@ -296,5 +300,26 @@ func TestNewLeaderCreditsTheSlotsThatAnotherHasShed(t *testing.T) {
 	}
 	if shedCountsByAttempt[1] <= 4*shedCountsByAttempt[10] {
 		t.Errorf("the shed rounds by attempt are %v, expected nearly all at attempt 1", shedCountsByAttempt)
+	}
+}
+
+func TestOnlyRepeatedSheddingSkipsTheAttempt(t *testing.T) {
+	controller := NewController()
+	finishWindow := func(isDelayed bool) {
+		for range measurementDuration / UpdateInterval {
+			controller.rounds.finishSample(isDelayed)
+		}
+	}
+	finishWindow(true)
+	round := Round{Study: "study", Period: time.Minute, EstimatedCost: 1}
+	if round.Slot, round.Attempt = 1, 1; controller.ShedAgain(round) != nil || controller.AdmitRound(round) == nil {
+		t.Errorf("slot %d was not shed with an attempt", round.Slot)
+	}
+	if round.Slot++; controller.ShedAgain(round) == nil || controller.FindRefusal(round) == nil {
+		t.Errorf("slot %d was not shed without an attempt", round.Slot)
+	}
+	finishWindow(false)
+	if round.Slot++; controller.ShedAgain(round) != nil || controller.AdmitRound(round) != nil {
+		t.Errorf("slot %d was shed after the overload", round.Slot)
 	}
 }

@@ -50,6 +50,6 @@ func (controller *Controller) recordUsage(request Request) {
 		return
 	}
 	if controller.dominantTenant = controller.usage.findDominantTenant(); controller.dominantTenant == request.Tenant {
-		controller.selectPool(request).limit.value = minCostLimit
+		controller.selectPool(request).limit.restartValue(controller.backlog.MinRoundTrip)
 	}
 }

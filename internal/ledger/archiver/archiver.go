@@ -5,10 +5,12 @@
 //	segments.go     one goroutine reads the logs and writes segments
 //	snapshots.go    each group's leader takes its snapshots
 //	models.go       each decision group's leader writes the latest models
+//	pinned.go       the pinned models, and the answers that wait for them
 //	history.go      each decision group's leader seals and checks its history; any node reads it
 //	disk.go         the growth of the node's data directory
 //	maintenance.go  backfill, and pruning by the catalog's leader
 //	location.go     one location's checks and failures
+//	growth.go       the decision groups that were added to the running ledger
 //	settings.go     the list of locations, and its changes
 //
 // docs/contributor/archive.md explains the protocol.
@@ -61,9 +63,10 @@ type Archiver struct {
 	// epoch has no locations.
 	epoch    archive.Archive
 	writerID string
-	// groups is not modified after New.
-	groups   map[sharding.GroupID]*group
-	groupIDs []uint32
+	// groups is not modified after New. It also has every decision group that can be added.
+	groups map[sharding.GroupID]*group
+	// ledGroupCount exceeds the index of each decision group that this node has led, which its placement may lack.
+	ledGroupCount atomic.Uint32
 	// The filters are method values, which would otherwise be allocated for each call.
 	plainFilter, sampledFilter replication.ResultFilter
 
@@ -91,6 +94,8 @@ type group struct {
 	id sharding.GroupID
 	// snapshotWakeups tells the leader that the gate needs a snapshot.
 	snapshotWakeups chan struct{}
+	// pinned is set for a decision group.
+	pinned pinnedState
 
 	mutex     sync.Mutex // guards the fields below
 	gate      archive.Gate[heldResult]
@@ -151,12 +156,13 @@ func New(
 		wakeups: make(chan struct{}, 1), fatalErrors: make(chan error, 1), snapshotSlot: make(chan struct{}, 1),
 	}
 	archiver.plainFilter, archiver.sampledFilter = archiver.newFilter(false), archiver.newFilter(true)
-	for _, id := range (sharding.Layout{ShardCount: settings.ShardCount, DecisionGroupCount: settings.DecisionGroupCount}).ListGroups() {
+	for _, id := range (sharding.Layout{ShardCount: settings.ShardCount, DecisionGroupCount: config.MaxDecisionGroupCount}).ListGroups() {
 		added := &group{id: id, snapshotWakeups: make(chan struct{}, 1)}
 		if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION {
 			added.gate.ShareDivisor = uint64(settings.DecisionGroupCount)
+			added.pinned = pinnedState{writeSlot: make(chan struct{}, 1), restorableVersions: map[string]uint64{}}
 		}
-		archiver.groups[id], archiver.groupIDs = added, append(archiver.groupIDs, uint32(id))
+		archiver.groups[id] = added
 	}
 	archiver.initializeHistory()
 	return archiver
@@ -170,6 +176,7 @@ func (archiver *Archiver) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { archiver.runMaintenance(ctx) })
 	running.Go(func() { archiver.repairReadDamage(ctx) })
+	running.Go(func() { archiver.recheckLosses(ctx) })
 	archiver.writeSegments(ctx)
 	running.Wait()
 }
@@ -183,6 +190,7 @@ func (archiver *Archiver) LeadGroup(ctx context.Context, id sharding.GroupID, _ 
 		return
 	}
 	group := archiver.groups[id]
+	archiver.recordLedGroup(id)
 	// After a linearizable read, the replica has applied its predecessors' marks.
 	for archiver.confirmLeadership(ctx, id) != nil {
 		if !sleep(ctx, retryInterval, nil) {
@@ -205,6 +213,7 @@ func (archiver *Archiver) LeadGroup(ctx context.Context, id sharding.GroupID, _ 
 		running.Go(func() { archiver.addFirstLocations(ctx) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() { archiver.writeModels(ctx, id) })
+		running.Go(func() { archiver.writePinnedModels(ctx, group) })
 		running.Go(func() { archiver.leadHistory(ctx, id) })
 	}
 	archiver.takeSnapshots(ctx, group)
@@ -214,7 +223,8 @@ func (archiver *Archiver) LeadGroup(ctx context.Context, id sharding.GroupID, _ 
 // GetStatus describes the archive as this node sees it.
 func (archiver *Archiver) GetStatus() *pomonav1.NodeArchiveStatus {
 	status := &pomonav1.NodeArchiveStatus{History: archiver.getHistoryStatus()}
-	for _, group := range archiver.groups {
+	for _, id := range archiver.listGroupIDs() {
+		group := archiver.groups[sharding.GroupID(id)]
 		group.mutex.Lock()
 		if group.isLeading && (group.gate.NeedsSnapshot() || group.snapshotPrecedesWaits || archiver.precedesRemovalLocked(group)) {
 			status.IncompleteGroupCount++

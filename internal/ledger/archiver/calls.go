@@ -29,14 +29,19 @@ func (held heldResult) fail(cause error) {
 	if !held.isShown {
 		held.result = nil
 	}
-	held.done(held.result, fmt.Errorf("%w, so a restore could lose the call's effect; repeat the call until it succeeds: %w", ErrUnavailable, cause))
+	held.done(held.result, newUnavailableError(cause))
+}
+
+func newUnavailableError(cause error) error {
+	return fmt.Errorf("%w, so a restore could lose the call's effect; repeat the call until it succeeds: %w", ErrUnavailable, cause)
 }
 
 // isRequiredLocked reports whether the group's results wait. In an upgraded ledger they do from its first snapshot, so that
 // rounds continue while that is written. A node that has no placement cannot tell, and waits.
 func (archiver *Archiver) isRequiredLocked(group *group) bool {
 	current := archiver.placements.GetPlacement()
-	return archiver.epoch.Key != nil && (current.Archive.GetIsRequired() || current.Version == 0 || group.gate.GetRestorableIndex() > 0)
+	return archiver.epoch.Key != nil &&
+		(current.Archive.GetIsRequired() || current.Version == 0 || group.gate.GetRestorableIndex() > 0 || archiver.isAdded(group.id))
 }
 
 // lockGate locks group, and gives its gate the replica's last mark. It returns the replica's barrier index.
@@ -93,12 +98,20 @@ func (archiver *Archiver) newFilter(isSampled bool) replication.ResultFilter {
 		group, awaitedIndex := archiver.groups[id], outcome.Index
 		_, barrierIndex := archiver.lockGate(group)
 		rule := FindRule(id, command, isSampled)
+		if rule == RuleCountAdmission {
+			group.gate.ShareDivisor = max(group.gate.ShareDivisor, ReadShareDivisor(outcome.Result))
+		}
 		if rule == RuleCountHold || rule == RuleCountAdmission {
 			var isCounted bool
 			policies := archiver.GetPolicies()
 			group.costUnits, isCounted = AppendCosts(group.costUnits[:0], id, command, outcome.Result, policies)
 			if !isCounted || !isSampled && group.gate.AdmitCosts(outcome.Index, outcome.Term, barrierIndex, group.costUnits, policies) {
 				awaitedIndex = 0
+			}
+		}
+		if rule == RuleWait {
+			if study := findPinnedStudy(id, command); study != "" {
+				done = archiver.delayPinResult(group, study, done)
 			}
 		}
 		archiver.deliverAndUnlock(group, awaitedIndex, heldResult{outcome.Result, done, rule == RuleApplyAndWait})
@@ -162,6 +175,9 @@ func (archiver *Archiver) Propose(ctx context.Context, groupID uint32, command [
 
 // StartQuery is [replication.Host.StartQuery] behind the gate.
 func (archiver *Archiver) StartQuery(groupID uint32, query []byte, deadline time.Time, done func([]byte, error)) {
+	if study := findResultStudy(sharding.GroupID(groupID), query); study != "" {
+		done = archiver.delayStudyResult(archiver.groups[sharding.GroupID(groupID)], study, done)
+	}
 	if !IsGatedQuery(sharding.GroupID(groupID), query) {
 		archiver.host.StartQuery(groupID, query, deadline, done)
 		return
@@ -178,6 +194,11 @@ func (archiver *Archiver) StartQuery(groupID uint32, query []byte, deadline time
 // Query is [replication.Host.Query] behind the gate.
 func (archiver *Archiver) Query(ctx context.Context, groupID uint32, query []byte) ([]byte, error) {
 	result, err := archiver.host.Query(ctx, groupID, query)
+	if study := findResultStudy(sharding.GroupID(groupID), query); study != "" && err == nil {
+		return waitForResult(ctx, func(done func([]byte, error)) {
+			archiver.delayStudyResult(archiver.groups[sharding.GroupID(groupID)], study, done)(result, nil)
+		})
+	}
 	if err != nil || !IsGatedQuery(sharding.GroupID(groupID), query) {
 		return result, err
 	}
@@ -212,15 +233,16 @@ var errUnarchivedBarrier = errors.New("the replica has applied a command that is
 func (archiver *Archiver) Flush(timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	results := make(chan struct{}, len(archiver.groups))
-	for id, group := range archiver.groups {
-		appliedIndex := archiver.host.GetAppliedIndex(uint32(id))
+	groupIDs := archiver.listGroupIDs()
+	results := make(chan struct{}, len(groupIDs))
+	for _, id := range groupIDs {
+		group, appliedIndex := archiver.groups[sharding.GroupID(id)], archiver.host.GetAppliedIndex(id)
 		if archiver.lockGate(group); !group.isLeading || group.gate.NeedsSnapshot() {
 			appliedIndex = 0
 		}
 		archiver.deliverAndUnlock(group, appliedIndex, heldResult{done: func([]byte, error) { results <- struct{}{} }})
 	}
-	for range archiver.groups {
+	for range groupIDs {
 		select {
 		case <-results:
 		case <-ctx.Done():

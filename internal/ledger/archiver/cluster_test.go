@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
@@ -17,6 +18,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -104,10 +106,19 @@ func TestLocationWithASlowFirstCheckGetsTheFirstSnapshots(t *testing.T) {
 	}
 }
 
+// waitUntilLeadersGather precedes an outage, because a new leader admits no cost before its first write to the archive.
+func (f *fixture) waitUntilLeadersGather() {
+	testutil.WaitUntil(f.t, "the leaders have gathered on one node", func() bool {
+		groups := f.getReport().Groups
+		return !slices.ContainsFunc(groups, func(group health.Group) bool { return group.LeaderNodeID != groups[0].LeaderNodeID })
+	})
+}
+
 func TestOutageOfEveryLocationLosesNothing(t *testing.T) {
 	t.Parallel()
 	first, second := newMount(t), newMount(t)
 	f := startFixture(t, localcluster.Options{ArchiveLocations: []string{first.path, second.path}})
+	f.waitUntilLeadersGather()
 	f.enrollPatients(0, 6)
 	kept, duplicate := makeToken(4), makeToken(5)
 	testutil.Must(f.operator.MergePatients(f.ctx, &pomonav1.MergePatientsRequest{KeptToken: kept[:], DuplicateToken: duplicate[:]}))
@@ -173,6 +184,7 @@ func TestFirstSmallTransactionOfATermContinuesInAnOutage(t *testing.T) {
 	t.Parallel()
 	directory := newMount(t)
 	f := startFixture(t, localcluster.Options{ArchiveLocations: []string{directory.path}})
+	f.waitUntilLeadersGather()
 	f.enrollPatients(0, 2)
 	f.waitUntilCaughtUp()
 	directory.setMounted(t, false)
@@ -237,7 +249,9 @@ func TestLedgerOutgrowsTheDamageOfEveryObject(t *testing.T) {
 		}
 	}
 	source := f.openArchive(f.GetArchivePath())
-	testutil.WaitUntil(t, "the record and each group's newest snapshot are intact", func() bool {
+	damageTimeUnixMs := time.Now().UnixMilli()
+	// A snapshot that was being written escapes the damage, and can precede a damaged segment.
+	testutil.WaitUntil(t, "the record is intact, and each group has an intact snapshot from after the damage", func() bool {
 		control, err := source.Locations[0].ReadControl(f.ctx, f.key)
 		for groupID, names := range testutil.Must(source.ListSnapshots(f.ctx)) {
 			snapshot, readErr := source.ReadSnapshot(f.ctx, names[0])
@@ -245,7 +259,9 @@ func TestLedgerOutgrowsTheDamageOfEveryObject(t *testing.T) {
 				_, chunkErr := source.ReadChunk(f.ctx, groupID, chunk)
 				readErr = errors.Join(readErr, chunkErr)
 			}
-			err = errors.Join(err, readErr)
+			if readErr != nil || snapshot.TimeUnixMs <= damageTimeUnixMs {
+				return false
+			}
 		}
 		return err == nil && control.Records[""] != nil
 	})

@@ -43,6 +43,7 @@ const (
 type historyState struct {
 	reader  *history.Reader
 	damaged chan damagedObject
+	losses  lossList
 	disk    diskTrend
 
 	mutex sync.Mutex // guards the fields below
@@ -200,12 +201,13 @@ func (archiver *Archiver) newSealer(id sharding.GroupID) *history.Sealer {
 		},
 		OpenStore: func(ctx context.Context) (history.Store, int) { return archiver.openHistory(ctx, id) },
 		Window: history.Window{
-			RecordCount: settings.Archive.GetWindowRecordCount() / uint64(settings.DecisionGroupCount), MinAge: settings.Archive.GetMinWindowAge(),
+			RecordCount: settings.Archive.GetWindowRecordCount() / uint64(archiver.placements.GetLayout().DecisionGroupCount), MinAge: settings.Archive.GetMinWindowAge(),
 		},
 	}
 }
 
 // repairHistory checks and repairs objects, or else the whole history of a group that this node has a replica of.
+// A lost object is no error: it goes to the node's [lossList].
 func (archiver *Archiver) repairHistory(ctx context.Context, id sharding.GroupID, objects []*statev1.HistoryObject, check history.Check) error {
 	if objects == nil {
 		result, err := archiver.queryLocalDecisions(id, newHistoryQuery())
@@ -224,12 +226,13 @@ func (archiver *Archiver) repairHistory(ctx context.Context, id sharding.GroupID
 	if check.Repairs = true; len(store.Locations) < locationCount {
 		// An object is not lost while a location that has failed may have it.
 		check.Sources = archiver.listReadableLocations()
+		return store.CheckTree(ctx, objects, check)
 	}
-	err := store.CheckTree(ctx, objects, check)
-	if errors.Is(err, history.ErrLost) && len(store.Locations) < locationCount {
-		return flattenError(err)
+	check.ReportLoss = func(loss history.Loss) { archiver.recordLoss(id, loss) }
+	if err := store.CheckTree(ctx, objects, check); !errors.Is(err, history.ErrLost) {
+		return err
 	}
-	return err
+	return nil
 }
 
 func (archiver *Archiver) recordDamage(err error) {
@@ -259,7 +262,7 @@ func (archiver *Archiver) repairReadDamage(ctx context.Context) {
 // it reads every object, because an intact index says nothing about the segments below it.
 func (archiver *Archiver) copyHistory(ctx context.Context, source, targets archive.Archive, readsAll bool) error {
 	check := history.Check{Sources: source.Locations, ReadsAll: readsAll, Repairs: true}
-	for index := range uint32(archiver.configuration.Ledger.DecisionGroupCount) {
+	for index := range uint32(archiver.placements.GetLayout().DecisionGroupCount) {
 		result, err := archiver.Decisions.QueryDecisions(ctx, sharding.MakeDecisionGroupID(index), newHistoryQuery())
 		if err != nil {
 			return err
@@ -280,9 +283,7 @@ func (archiver *Archiver) getHistoryStatus() *pomonav1.NodeHistoryStatus {
 	for _, id := range slices.Sorted(maps.Keys(state.errorsByGroup)) {
 		group := &pomonav1.GroupHistoryStatus{DecisionGroup: id.GetIndex()}
 		for _, err := range state.errorsByGroup[id] {
-			if errors.Is(err, history.ErrLost) {
-				group.Loss = flattenError(err).Error()
-			} else if err != nil {
+			if err != nil {
 				group.Errors = append(group.Errors, flattenError(err).Error())
 			}
 		}
@@ -299,6 +300,7 @@ func (archiver *Archiver) getHistoryStatus() *pomonav1.NodeHistoryStatus {
 			group.SealedBytes += root.SizeBytes
 		}
 	}
+	state.losses.addToStatus(status)
 	status.Disk = proto.CloneOf(state.disk.status.Load())
 	return status
 }

@@ -69,7 +69,7 @@ func (archiver *Archiver) maintainLocation(ctx context.Context, location *locati
 		return err
 	}
 	_, err := target.ReadControl(ctx, archiver.epoch.Key)
-	return errors.Join(err, archiver.epoch.PruneLocation(ctx, target, archiver.groupIDs))
+	return errors.Join(err, archiver.epoch.PruneLocation(ctx, target, archiver.listGroupIDs()))
 }
 
 func (archiver *Archiver) backfillLocation(ctx context.Context, working archive.Archive, targetIndex int, copiesAll bool) error {
@@ -78,7 +78,7 @@ func (archiver *Archiver) backfillLocation(ctx context.Context, working archive.
 	case len(working.Locations) == 0:
 		return nil
 	case copiesAll:
-		return working.Backfill(ctx, target, archiver.groupIDs)
+		return working.Backfill(ctx, target, archiver.listGroupIDs())
 	}
 	return working.BackfillSegments(ctx, target, archiver.writerID)
 }

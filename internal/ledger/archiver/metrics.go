@@ -18,6 +18,10 @@ var (
 		"1 while this node can write no location, and refuses the calls that wait for the archive.", nil, nil)
 	incompleteDescription = prometheus.NewDesc("pomona_archive_incomplete_groups",
 		"Groups that this node leads, and that await a snapshot before a restore can recover them.", nil, nil)
+	lostHistoryDescription = prometheus.NewDesc("pomona_history_lost_groups",
+		"Decision groups in which this node has found sealed history of which no location has an intact copy.", nil, nil)
+	failedHistoryDescription = prometheus.NewDesc("pomona_history_failed_groups",
+		"Decision groups that this node leads, and that cannot seal, drop or copy their history.", nil, nil)
 	segmentsDescription = prometheus.NewDesc("pomona_archive_segments_total", "Segments of this node that have counted.", nil, nil)
 	waitsDescription    = prometheus.NewDesc("pomona_archive_waits_total", "Results that have waited for the archive.", nil, nil)
 )
@@ -37,6 +41,13 @@ func (archiver *Archiver) Collect(metrics chan<- prometheus.Metric) {
 	}
 	emitGauge(unavailableDescription, monitoring.ConvertBool(status.Error != ""))
 	emitGauge(incompleteDescription, float64(status.IncompleteGroupCount))
+	var lostCount, failedCount float64
+	for _, group := range status.History.GetGroups() {
+		lostCount += monitoring.ConvertBool(group.Loss != "")
+		failedCount += monitoring.ConvertBool(len(group.Errors) > 0)
+	}
+	emitGauge(lostHistoryDescription, lostCount)
+	emitGauge(failedHistoryDescription, failedCount)
 	metrics <- prometheus.MustNewConstMetric(segmentsDescription, prometheus.CounterValue, float64(archiver.segmentCount.Load()))
 	metrics <- prometheus.MustNewConstMetric(waitsDescription, prometheus.CounterValue, float64(archiver.waitCount.Load()))
 }

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
@@ -70,7 +72,7 @@ var rulesByKind = map[pomonav1.GroupKind]operationTable[Rule]{
 		// update_archive is written to the locations before it is proposed.
 		RuleNoWait: {
 			"initialize_placement", "assign_ledger_id", "raise_cluster_version", "apply_plan", "finish_move", "update_archive",
-			"confirm_merge", "advance_ceiling_cursor",
+			"confirm_merge", "advance_ceiling_cursor", "add_decision_groups", "finish_growth",
 		},
 		RuleApplyAndWait: {"update_nodes", "record_manifest"},
 	}),
@@ -100,6 +102,7 @@ var gatedQueriesByKind = map[pomonav1.GroupKind]operationTable[bool]{
 		map[bool][]protoreflect.Name{true: {"list_unconfirmed_merges", "get_grant_work"}}),
 	pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD: newOperationTable(&statev1.ShardQuery{},
 		map[bool][]protoreflect.Name{true: {"resolve", "get_enrollment"}}),
+	pomonav1.GroupKind_GROUP_KIND_DECISION: newOperationTable(&statev1.DecisionQuery{}, map[bool][]protoreflect.Name{true: {"find_owner"}}),
 }
 
 var (
@@ -109,6 +112,9 @@ var (
 	batchNumber        = getFieldNumber(&statev1.ShardCommand{}, "reserve_batch")
 	batchTermsNumber   = getFieldNumber(&statev1.ReserveBatch{}, "terms")
 	batchDigestsNumber = getFieldNumber(&statev1.ReserveBatch{}, "transaction_digests")
+	batchSizesNumber   = getFieldNumber(&statev1.ReserveBatch{}, "patient_set_sizes")
+	batchSetsNumber    = getFieldNumber(&statev1.ReserveBatch{}, "patient_sets")
+	delegationNumber   = getFieldNumber(&statev1.DecisionCommand{}, "delegate_names")
 	openNumber         = getFieldNumber(&statev1.DecisionCommand{}, "open_transaction")
 	openCostsNumber    = getFieldNumber(&statev1.OpenTransaction{}, "cost_units")
 	outcomeNumber      = getFieldNumber(&statev1.DecisionResult{}, "outcome")
@@ -158,7 +164,7 @@ func AppendCosts(
 // appendBatchCosts appends the costs of one hold that could charge a patient as much as all holds of a ReserveBatch.
 // The gate ignores a cost above the capacity, which admits nobody, so a sum of lower costs stops at the capacity.
 func appendBatchCosts(costUnits []uint64, batch []byte, policies []*pomonav1.Policy) []uint64 {
-	holdCount, start := uint64(len(findField(batch, batchDigestsNumber))/budget.TransactionDigestSize), len(costUnits)
+	holdCount, start := countMaxHoldsPerPatient(batch), len(costUnits)
 	costUnits = appendPacked(costUnits, findField(findField(batch, batchTermsNumber), reserveCostsNumber))
 	for policyID, units := range costUnits[start:] {
 		if policyID < len(policies) && units <= policies[policyID].CapacityUnits {
@@ -166,6 +172,44 @@ func appendBatchCosts(costUnits []uint64, batch []byte, policies []*pomonav1.Pol
 		}
 	}
 	return costUnits
+}
+
+// maxComparedPatientCount bounds the work of [countMaxHoldsPerPatient], which runs on the replicas' thread.
+const maxComparedPatientCount = 512
+
+// countMaxHoldsPerPatient returns an upper bound on the holds of a marshalled ReserveBatch that name any one patient. A hold
+// charges only the patients that it names, and a restore charges the share to each, so disjoint holds count as one.
+// The bound is the number of all holds if they are malformed, or name more than maxComparedPatientCount patients.
+func countMaxHoldsPerPatient(batch []byte) uint64 {
+	holdCount := uint64(len(findField(batch, batchDigestsNumber)) / budget.TransactionDigestSize)
+	sizes, encodedSets := appendPacked(make([]uint64, 0, 64), findField(batch, batchSizesNumber)), findField(batch, batchSetsNumber)
+	if holdCount <= 1 || uint64(len(sizes)) != holdCount {
+		return holdCount
+	}
+	named := make([]patient.Index, 0, maxComparedPatientCount)
+	var buffer []patient.Index
+	for _, size := range sizes {
+		if size > uint64(len(encodedSets)) {
+			return holdCount
+		}
+		set, err := patient.ParsePackedSet(encodedSets[:size])
+		if err != nil || uint64(len(named))+set.CountMembers() > maxComparedPatientCount {
+			return holdCount
+		}
+		for members := range set.IterateBatches(&buffer) {
+			named = append(named, members...)
+		}
+		encodedSets = encodedSets[size:]
+	}
+	slices.Sort(named)
+	// In sorted order, an index that occurs more than maxCount times equals the element maxCount positions before its last.
+	maxCount := 1
+	for position := 1; position < len(named); position++ {
+		if named[position] == named[position-maxCount] {
+			maxCount++
+		}
+	}
+	return uint64(maxCount)
 }
 
 // appendExpectedCosts is like [AppendCosts] before the command is proposed. Only a Reserve and an OpenTransaction tell them.
@@ -185,11 +229,11 @@ func appendPacked(values []uint64, packed []byte) []uint64 {
 }
 
 // GetBarrierFunc returns the test for the commands that counted holds and gated queries must not depend on before they are
-// archived: those with [RuleWait], such as enrollments, prior spend and merges, but no Reserve.
+// archived: those with [RuleWait], such as enrollments, prior spend and merges, but no Reserve. In a decision group, only a delegation is one.
 func GetBarrierFunc(groupID uint32) func(command []byte) bool {
 	kind := sharding.GroupID(groupID).GetKind()
 	if kind == pomonav1.GroupKind_GROUP_KIND_DECISION {
-		return nil
+		return func(command []byte) bool { return findField(command, delegationNumber) != nil }
 	}
 	rules := rulesByKind[kind]
 	return func(command []byte) bool {

@@ -5,11 +5,14 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
+	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 var testShard, testDecisionGroup = sharding.MakeShardID(0), sharding.MakeDecisionGroupID(0)
@@ -71,7 +74,7 @@ func TestOnlyADirectTransactionsAdmittedSetIsCounted(t *testing.T) {
 	}
 }
 
-func TestBatchCountsTheCostOfEachOfItsHolds(t *testing.T) {
+func TestBatchWithoutValidSetsCountsEachHold(t *testing.T) {
 	batch := &statev1.ReserveBatch{Terms: &statev1.Reserve{CostUnits: []uint64{7, 40, 101, 1 << 63, 5}}, TransactionDigests: make([]byte, 3*20)}
 	encoded := protocodec.MustMarshal(&statev1.ShardCommand{Operation: &statev1.ShardCommand_ReserveBatch{ReserveBatch: batch}})
 	policies := []*pomonav1.Policy{{CapacityUnits: 100}, {CapacityUnits: 100}, {CapacityUnits: 100}, {CapacityUnits: 1 << 63}}
@@ -80,6 +83,47 @@ func TestBatchCountsTheCostOfEachOfItsHolds(t *testing.T) {
 	costUnits, isCounted := AppendCosts(nil, testShard, encoded, nil, policies)
 	if rule := FindRule(testShard, encoded, false); rule != RuleCountHold || !isCounted || !slices.Equal(costUnits, expected) {
 		t.Errorf("rule is %d, isCounted %v and costs %v, expected RuleCountHold and %v", rule, isCounted, costUnits, expected)
+	}
+}
+
+func encodeBatch(indexesByHold [][]patient.Index) []byte {
+	batch := &statev1.ReserveBatch{}
+	for _, indexes := range indexesByHold {
+		budget.AppendToBatch(batch, &statev1.Reserve{
+			Id: &statev1.HoldID{}, CostUnits: []uint64{7}, TransactionDigest: make([]byte, budget.TransactionDigestSize),
+			PatientSet: patient.EncodeSet(patient.NewSet(indexes...)),
+		})
+	}
+	return protocodec.MustMarshal(&statev1.ShardCommand{Operation: &statev1.ShardCommand_ReserveBatch{ReserveBatch: batch}})
+}
+
+func TestBatchCountsTheHighestCostOfAnyPatient(t *testing.T) {
+	policies := []*pomonav1.Policy{{CapacityUnits: 1 << 20}}
+	rapid.Check(t, func(t *rapid.T) {
+		index := rapid.OneOf(rapid.Uint32Range(0, 20), rapid.Uint32Range(0, 3*patient.BlockSlotCount))
+		indexesByHold := rapid.SliceOfN(rapid.SliceOfNDistinct(index, 1, 8, rapid.ID), 1, 40).Draw(t, "indexesByHold")
+		unitsByPatient, expectedUnits := map[patient.Index]uint64{}, uint64(0)
+		for _, index := range slices.Concat(indexesByHold...) {
+			unitsByPatient[index] += 7
+			expectedUnits = max(expectedUnits, unitsByPatient[index])
+		}
+		if costUnits, _ := AppendCosts(nil, testShard, encodeBatch(indexesByHold), nil, policies); !slices.Equal(costUnits, []uint64{expectedUnits}) {
+			t.Fatalf("costs are %v, expected %d", costUnits, expectedUnits)
+		}
+	})
+}
+
+func TestBatchAboveMaxComparedPatientCountCountsEachHold(t *testing.T) {
+	for patientCount, expectedUnits := range map[int]uint64{maxComparedPatientCount: 7, maxComparedPatientCount + 1: 14} {
+		indexes := make([]patient.Index, patientCount)
+		for position := range indexes {
+			indexes[position] = patient.Index(position)
+		}
+		encoded := encodeBatch([][]patient.Index{indexes[:1], indexes[1:]})
+		costUnits, _ := AppendCosts(nil, testShard, encoded, nil, []*pomonav1.Policy{{CapacityUnits: 100}})
+		if !slices.Equal(costUnits, []uint64{expectedUnits}) {
+			t.Errorf("costs of %d patients are %v, expected %d", patientCount, costUnits, expectedUnits)
+		}
 	}
 }
 
@@ -97,6 +141,7 @@ func TestClassifyingAReserveAllocatesNothing(t *testing.T) {
 func FuzzFindRule(f *testing.F) {
 	f.Add(protocodec.MustMarshal(makeReserve("", 7, 0, 9)))
 	f.Add(protocodec.MustMarshal(makeReserve("study", 1)))
+	f.Add(encodeBatch([][]patient.Index{{1, 2}, {2, 3}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for _, id := range []sharding.GroupID{sharding.Catalog, testShard, testDecisionGroup} {
 			FindRule(id, encoded, false)

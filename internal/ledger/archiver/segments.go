@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/replication"
 )
 
 const (
@@ -152,7 +153,8 @@ func (loop *segmentLoop) expireWaiters() (isUrgent bool) {
 	if outage == nil {
 		latestStartTime = latestStartTime.Add(-maxWaitDuration)
 	}
-	for _, group := range loop.groups {
+	for _, id := range loop.listGroupIDs() {
+		group := loop.groups[sharding.GroupID(id)]
 		var expired []heldResult
 		var needsSnapshot bool
 		loop.updateGate(group, func() {
@@ -226,15 +228,31 @@ func (archiver *Archiver) attemptWrite(ctx context.Context, location *location, 
 	return archiver.stopIfFenced(location.WriteSegment(ctx, archiver.epoch.Epoch, location.id, *sealed))
 }
 
+// pendingRun is a run whose entries have not been read.
+type pendingRun struct {
+	group        *group
+	run          archive.Run
+	stated       archive.StatedShare
+	isLeading    bool
+	awaitedIndex uint64
+	// read is valid only if hasEntries is set.
+	hasEntries bool
+	read       replication.LogRead
+}
+
 // readRuns adds the new entries of every group to segment, and returns the runs that have any.
 func (loop *segmentLoop) readRuns(ctx context.Context, segment *archive.Segment) (runs []countedRun) {
-	remainingBytes := maxSegmentBytes
+	remainingBytes, groupIDs := maxSegmentBytes, loop.listGroupIDs()
+	pendingRuns := make([]pendingRun, len(groupIDs))
 	// A random first group keeps a full segment from always leaving out the same ones.
-	for offset, first := 0, rand.IntN(len(loop.groupIDs)); offset < len(loop.groupIDs); offset++ {
-		group := loop.groups[sharding.GroupID(loop.groupIDs[(first+offset)%len(loop.groupIDs)])]
-		run, stated := loop.readRun(ctx, group, segment.MaxUnarchivedBillionths, &remainingBytes)
+	for offset, first := 0, rand.IntN(len(groupIDs)); offset < len(groupIDs); offset++ {
+		group := loop.groups[sharding.GroupID(groupIDs[(first+offset)%len(groupIDs)])]
+		pendingRuns[offset] = loop.startRun(ctx, group, segment.MaxUnarchivedBillionths)
+	}
+	for _, pending := range pendingRuns {
+		group, run := pending.group, loop.finishRun(ctx, pending, &remainingBytes)
 		if len(run.Entries) > 0 {
-			counted := countedRun{group, run.PreviousIndex, run.GetLastIndex(), stated, segment.MaxUnarchivedBillionths}
+			counted := countedRun{group, run.PreviousIndex, run.GetLastIndex(), pending.stated, segment.MaxUnarchivedBillionths}
 			runs, loop.hasWritten[group.id] = append(runs, counted), true
 		} else {
 			loop.proposeMark(group)
@@ -247,20 +265,29 @@ func (loop *segmentLoop) readRuns(ctx context.Context, segment *archive.Segment)
 	return runs
 }
 
-// readRun reads all new entries of a group that this node leads. A former leader reads only those that its results await.
-func (loop *segmentLoop) readRun(ctx context.Context, group *group, billionths uint64, remainingBytes *int) (archive.Run, archive.StatedShare) {
+// startRun starts the read of a group's new entries, if this node leads the group or has results that await them.
+func (loop *segmentLoop) startRun(ctx context.Context, group *group, billionths uint64) pendingRun {
 	appliedIndex := loop.host.GetAppliedIndex(uint32(group.id))
 	loop.lockGate(group)
 	stated := group.gate.StartRun(billionths)
 	run := archive.Run{GroupID: uint32(group.id), RestorableIndex: group.gate.GetRestorableIndex(), PreviousIndex: group.gate.GetWrittenIndex()}
-	isLeading, awaitedIndex := group.isLeading, group.gate.GetAwaitedIndex()
+	pending := pendingRun{group: group, run: run, stated: stated, isLeading: group.isLeading, awaitedIndex: group.gate.GetAwaitedIndex()}
 	group.mutex.Unlock()
-	if hasEntries := awaitedIndex > run.PreviousIndex || isLeading && appliedIndex > run.PreviousIndex; !hasEntries || *remainingBytes <= 0 {
-		return run, stated
+	if pending.awaitedIndex > run.PreviousIndex || pending.isLeading && appliedIndex > run.PreviousIndex {
+		pending.hasEntries, pending.read = true, loop.host.StartLogRead(ctx, run.GroupID, run.PreviousIndex)
+	}
+	return pending
+}
+
+// finishRun reads all new entries of a group that this node leads. A former leader reads only those that its results await.
+func (loop *segmentLoop) finishRun(ctx context.Context, pending pendingRun, remainingBytes *int) archive.Run {
+	group, run := pending.group, pending.run
+	if !pending.hasEntries || *remainingBytes <= 0 {
+		return run
 	}
 	isDecisionGroup := group.id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION
 	// After an error the replica has stopped, and the entries that were read are committed all the same.
-	appliedIndex, isDropped, _ := loop.host.ReadLog(ctx, run.GroupID, run.PreviousIndex, func(commands [][]byte) bool {
+	appliedIndex, isDropped, _ := pending.read.VisitEntries(ctx, func(commands [][]byte) bool {
 		archived := make([][]byte, len(commands))
 		for index, command := range commands {
 			if archived[index] = command; isDecisionGroup {
@@ -269,12 +296,12 @@ func (loop *segmentLoop) readRun(ctx context.Context, group *group, billionths u
 			*remainingBytes -= len(archived[index])
 		}
 		run.Entries = append(run.Entries, archived)
-		return *remainingBytes > 0 && (isLeading || run.GetLastIndex() < awaitedIndex)
+		return *remainingBytes > 0 && (pending.isLeading || run.GetLastIndex() < pending.awaitedIndex)
 	})
 	if isDropped {
 		run.Entries = nil
 		loop.updateGate(group, func() { group.gate.SkipEntries(appliedIndex) })
 		notify(group.snapshotWakeups)
 	}
-	return run, stated
+	return run
 }

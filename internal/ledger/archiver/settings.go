@@ -52,6 +52,7 @@ func (archiver *Archiver) addFirstLocations(ctx context.Context) {
 			continue
 		}
 		next := &pomonav1.ArchiveSettings{MaxUnarchivedBillionths: DefaultUnarchivedBillionths, IsRequired: current.Archive.GetIsRequired()}
+		next.AddedGroupCount = current.Archive.GetAddedGroupCount()
 		if next.IsRequired {
 			// The ledger is new or restored, and so has started with a share.
 			next.MaxUnarchivedBillionths = current.Archive.MaxUnarchivedBillionths
@@ -259,7 +260,7 @@ func (archiver *Archiver) retireLocation(ctx context.Context, removed *pomonav1.
 	copyObjects := func(readsAll bool) error {
 		for _, target := range targets.Locations {
 			// The snapshots that follow the removal replace a damaged object.
-			if err := source.Backfill(ctx, target, archiver.groupIDs); err != nil && !errors.Is(err, repository.ErrCorrupt) {
+			if err := source.Backfill(ctx, target, archiver.listGroupIDs()); err != nil && !errors.Is(err, repository.ErrCorrupt) {
 				return err
 			}
 		}

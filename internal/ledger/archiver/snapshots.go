@@ -8,6 +8,7 @@ import (
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/replication"
@@ -141,7 +142,7 @@ func (archiver *Archiver) precedesRemovalLocked(group *group) bool {
 // a mark waits, so a snapshot after the first mark has every call that has not.
 func (archiver *Archiver) precedesWaits(group *group) bool {
 	mark, _, _ := archiver.host.GetArchiveState(uint32(group.id))
-	return mark.Index == 0 && !archiver.getSettings().GetIsRequired()
+	return mark.Index == 0 && !archiver.getSettings().GetIsRequired() && !archiver.isAdded(group.id)
 }
 
 // waitForLog waits until the segments have reached index, unless only a snapshot can. Segments continue after the newest
@@ -178,6 +179,13 @@ func (archiver *Archiver) writeSnapshot(ctx context.Context, group *group, paren
 	snapshot := &statev1.ArchiveSnapshot{
 		Group: &statev1.GroupBackup{GroupId: uint32(group.id)}, TimeUnixMs: time.Now().UnixMilli(), SettingsVersion: settings.Version,
 		PrecedesWaits: archiver.precedesWaits(group),
+	}
+	if group.id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION {
+		// This precedes the export, so the snapshot has at least these versions.
+		snapshot.CoveredVersions = map[string]uint64{}
+		for _, latest := range archiver.listLatestModels(group.id) {
+			snapshot.CoveredVersions[latest.Study] = latest.Version
+		}
 	}
 	var completed []archive.Location
 	err := archiver.host.RunExport(ctx, uint32(group.id), func(index uint64, scan func(func([]replication.Pair) error) error) (err error) {

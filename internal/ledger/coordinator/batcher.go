@@ -20,6 +20,8 @@ const maxReserveBatchBytes = 12 << 10
 type BatchEnvironment interface {
 	// AddTask calls task at once, or after a delay in which other transactions can join a batch.
 	AddTask(task func())
+	// StartPacedCalls ends the wait of the calls with [router.WithPacing].
+	StartPacedCalls()
 	// StartCalls is [router.Router.StartCalls].
 	StartCalls(calls []router.Call, done func(index int))
 	// RunAndWait calls start, and blocks until start's argument has been called.
@@ -41,7 +43,7 @@ type Batcher struct {
 
 // NewBatcher returns the batcher of one process.
 func NewBatcher(protocol *Protocol, environment BatchEnvironment) *Batcher {
-	return &Batcher{protocol: protocol, environment: environment, pools: make([]sequencePool, protocol.layout.DecisionGroupCount)}
+	return &Batcher{protocol: protocol, environment: environment, pools: make([]sequencePool, budget.MaxDecisionGroupCount)}
 }
 
 // queuedReserve is the speculative Reserve commands of one transaction. It waits only for its own shards, so a slow
@@ -50,6 +52,8 @@ type queuedReserve struct {
 	calls        []router.Call
 	pendingCount atomic.Int32
 	done         func()
+	// unopenedCount counts the transactions that were sent together with this one, and have yet to start their openings.
+	unopenedCount *atomic.Int32
 }
 
 func getReserve(call *router.Call) *statev1.Reserve {
@@ -57,9 +61,12 @@ func getReserve(call *router.Call) *statev1.Reserve {
 }
 
 // runReserves is [Environment.RunCalls] for the speculative Reserve commands of one transaction, of which there is at least one.
-func (batcher *Batcher) runReserves(ctx context.Context, calls []router.Call) {
+// The caller must call reportOpening once it has started the opening. The last such call of a batch starts them all, in one
+// pass and without a further wait.
+func (batcher *Batcher) runReserves(ctx context.Context, calls []router.Call) (reportOpening func()) {
+	queued := &queuedReserve{calls: calls}
 	batcher.environment.RunAndWait(ctx, func(done func()) {
-		queued := &queuedReserve{calls: calls, done: done}
+		queued.done = done
 		queued.pendingCount.Store(int32(len(calls)))
 		batcher.mutex.Lock()
 		batcher.queued = append(batcher.queued, queued)
@@ -69,6 +76,11 @@ func (batcher *Batcher) runReserves(ctx context.Context, calls []router.Call) {
 			batcher.environment.AddTask(batcher.sendBatches)
 		}
 	})
+	return func() {
+		if queued.unopenedCount.Add(-1) == 0 {
+			batcher.environment.StartPacedCalls()
+		}
+	}
 }
 
 // shardBatch is one ReserveBatch command. members has the call of each position.
@@ -101,7 +113,10 @@ func (batcher *Batcher) sendBatches() {
 
 	var batches []*shardBatch
 	batchesByShard := make([][]*shardBatch, batcher.protocol.layout.ShardCount)
+	unopenedCount := new(atomic.Int32)
+	unopenedCount.Store(int32(len(transactions)))
 	for _, queued := range transactions {
+		queued.unopenedCount = unopenedCount
 		for index := range queued.calls {
 			call := &queued.calls[index]
 			command, candidates := getReserve(call), &batchesByShard[call.GroupID.GetIndex()]
@@ -150,12 +165,12 @@ func (batch *shardBatch) deliverResults(err error) {
 	}
 }
 
-// AddTask implements [BatchEnvironment]. It waits for two ticks, because a batch costs a log entry on nearly every shard,
+// AddTask implements [BatchEnvironment]. It waits for a whole tick, because a batch costs a log entry on nearly every shard,
 // and the later steps only one in each decision group.
-func (environment nodeEnvironment) AddTask(task func()) {
-	pacer := environment.GetPacer()
-	pacer.AddTask(func() { pacer.AddTask(task) })
-}
+func (environment nodeEnvironment) AddTask(task func()) { environment.GetPacer().AddTickTask(task) }
+
+// StartPacedCalls implements [BatchEnvironment].
+func (environment nodeEnvironment) StartPacedCalls() { environment.GetPacer().StartTasks() }
 
 // RunAndWait implements [BatchEnvironment]. The timeout of the calls bounds it.
 func (nodeEnvironment) RunAndWait(_ context.Context, start func(done func())) {

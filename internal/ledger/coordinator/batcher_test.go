@@ -86,6 +86,8 @@ func (ledger *batchLedger) RunCalls(_ context.Context, calls []router.Call) {
 
 func (ledger *batchLedger) AddTask(task func()) { time.AfterFunc(time.Millisecond, task) }
 
+func (*batchLedger) StartPacedCalls() {}
+
 func (ledger *batchLedger) StartCalls(calls []router.Call, done func(index int)) {
 	for index := range calls {
 		if calls[index].GroupID == ledger.silentShard {
@@ -104,7 +106,7 @@ func (ledger *batchLedger) reservePatients(key string, indexes ...patient.Index)
 	return ledger.batcher.ReserveTransaction(context.Background(), firstGroupID, &statev1.OpenTransaction{
 		Id: &pomonav1.TransactionID{Key: key}, CostUnits: []uint64{1}, Shards: slices.Sorted(maps.Keys(cohort.PatientsByShard)),
 		TimeoutMs: decision.MaxTransactionTimeoutMs, RequestDigest: make([]byte, 32), Actor: "operator/admin",
-	}, cohort)
+	}, cohort, 0)
 }
 
 func TestBatchSharesCommandsAndWaitsOnlyForOwnShards(t *testing.T) {

@@ -38,8 +38,8 @@ type Staging struct {
 	// Kind is StageChunk.kind for the values that are added next, which needs cluster version 4.
 	Kind   statev1.BlobKind
 	Chunks []*statev1.DecisionCommand
-	// continuedID is the blob of AddSuffix, or zero.
-	continuedID uint64
+	// continuedIDs are the blobs of AddSuffix.
+	continuedIDs []uint64
 }
 
 // AddBlob returns the reference to value, which is nil if value is empty.
@@ -49,11 +49,11 @@ func (staging *Staging) AddBlob(value []byte) *statev1.Blob {
 	return blob
 }
 
-// AddSuffix returns the reference to the value whose first prefixBytes [Protocol.StagePrefix] has staged under id.
+// AddSuffix returns the reference to the value whose first prefixBytes [Protocol.StageRange] has staged under id.
 func (staging *Staging) AddSuffix(id, prefixBytes uint64, suffix []byte) *statev1.Blob {
 	blob := &statev1.Blob{Id: id, SizeBytes: prefixBytes + uint64(len(suffix))}
 	staging.addChunks(decision.SplitRange(blob, prefixBytes, suffix))
-	staging.continuedID = id
+	staging.continuedIDs = append(staging.continuedIDs, id)
 	return blob
 }
 
@@ -72,13 +72,28 @@ func (staging *Staging) addChunks(chunks []*statev1.DecisionCommand) {
 	staging.Chunks = append(staging.Chunks, chunks...)
 }
 
-// StagePrefix replicates the first chunks of a value of sizeBytes, through a staging that has no other.
-func (protocol *Protocol) StagePrefix(
-	ctx context.Context, id sharding.GroupID, staging *Staging, prefix []byte, sizeBytes uint64,
-) (*statev1.Blob, error) {
-	blob := &statev1.Blob{Id: staging.drawID(), SizeBytes: sizeBytes}
-	staging.addChunks(decision.SplitRange(blob, 0, prefix))
-	return blob, protocol.proposeAll(ctx, id, staging.Chunks)
+// StageRange replicates whole chunks of blob, through a staging that has no other.
+func (protocol *Protocol) StageRange(
+	ctx context.Context, id sharding.GroupID, staging *Staging, blob *statev1.Blob, offsetBytes uint64, data []byte,
+) error {
+	staging.addChunks(decision.SplitRange(blob, offsetBytes, data))
+	return protocol.proposeAll(ctx, id, staging.Chunks)
+}
+
+// ReadStagedChunk returns a whole chunk that [Protocol.StageRange] has staged. The caller must not modify it.
+func (coordinator *Coordinator) ReadStagedChunk(
+	ctx context.Context, id sharding.GroupID, blob *statev1.Blob, offsetBytes uint64,
+) ([]byte, error) {
+	chunk, err := coordinator.ReadBlob(ctx, id, blob, nil, offsetBytes, offsetBytes+decision.ChunkSize)
+	if decision.IsMissingChunk(err) {
+		return nil, newExpiredPrefixError()
+	}
+	return chunk, err
+}
+
+// newExpiredPrefixError is not retryable, because a retry of the call would not stage the prefix again.
+func newExpiredPrefixError() error {
+	return apierror.New(apierror.Stale, "a part of a staged prefix was not sent, or has expired: send the value again")
 }
 
 // ProposeStaged replicates the staged values and command. The last maxAttachedBytes share the command's log
@@ -100,9 +115,8 @@ func (protocol *Protocol) ProposeStaged(
 		combined.AttachedChunks = append(combined.AttachedChunks, chunk.GetStageChunk())
 	}
 	result, err := protocol.proposeDecision(ctx, id, combined)
-	if staging.continuedID != 0 && result.GetMissingBlobId() == staging.continuedID {
-		// A retry of the call would not stage the prefix again.
-		err = apierror.New(apierror.Stale, "the staged prefix %#x has expired", staging.continuedID)
+	if slices.Contains(staging.continuedIDs, result.GetMissingBlobId()) {
+		err = newExpiredPrefixError()
 	}
 	return result, err
 }

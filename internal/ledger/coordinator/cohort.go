@@ -29,8 +29,6 @@ type Cohort struct {
 	HasAllOmissions bool
 	// Resolution is set if the patients were named by token.
 	Resolution *Resolution
-	// RecordsTokens makes a reservation store its tokens; see reservedtokens.go. It needs cluster version 3.
-	RecordsTokens bool
 	// tokens is set with Resolution.
 	tokens []patient.Token
 	// unconfirmedByShard has the named patients of UnavailableShards, if they were named by index.
@@ -44,7 +42,7 @@ func (coordinator *Coordinator) SelectSet(ctx context.Context, hospital string, 
 	cohort := &Cohort{PatientsByShard: maps.Collect(set.SplitByShard()), NamedCount: set.CountMembers()}
 	if hospital != "" {
 		var err error
-		if cohort.UnavailableShards, err = coordinator.enrollment.VerifySet(ctx, hospital, set.Unpack()); err != nil {
+		if cohort.UnavailableShards, err = coordinator.enrollment.VerifySet(ctx, hospital, set); err != nil {
 			cohort.UnavailableShards = nil
 			return cohort, err
 		}

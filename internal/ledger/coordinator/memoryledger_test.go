@@ -131,6 +131,9 @@ func (ledger *memoryLedger) queryDecisionGroup(group uint32, query *statev1.Deci
 	if holds := query.GetResolveHolds(); holds != nil {
 		return &statev1.DecisionResult{Resolutions: slices.Repeat([]*statev1.HoldResolution{ledger.holdResolution}, len(holds.Sequences))}
 	}
+	if query.GetGetStatistics() != nil {
+		return &statev1.DecisionResult{DecisionGroupCount: uint32(len(ledger.accessLogs))}
+	}
 	ledger.time = ledger.time.Add(accessScanDuration * 2 / 3)
 	page, records, position := accesslog.Page{Query: query.GetListAccessRecords()}, ledger.accessLogs[group], 0
 	if cursor := page.Query.Cursor; len(cursor) > 0 {

@@ -54,7 +54,7 @@ func (protocol *Protocol) boundOverlap(ctx context.Context, scan overlapScan, as
 		}
 		operation := &statev1.DecisionQuery_GetStudy{GetStudy: &pomonav1.GetStudyRequest{Study: name}}
 		query := &statev1.DecisionQuery{Operation: operation}
-		result, err := protocol.queryDecisions(ctx, protocol.layout.GetDecisionGroup(name), query)
+		result, err := protocol.queryStudyGroup(ctx, name, query)
 		if apierror.GetReason(err) == apierror.NotFound {
 			overlapUnits := boundStudyOverlap(&pomonav1.StudySpec{}, spendsByStudy[name], tokens[0].Policy.Order)
 			unexplainedUnits = accounting.AddUnits(unexplainedUnits, overlapUnits)

@@ -36,8 +36,16 @@ func (protocol *Protocol) searchAccessLog(ctx context.Context, tokens []tokenBud
 	for _, duplicate := range tokens[1:] {
 		indexes = append(indexes, duplicate.balance.PatientIndex)
 	}
+	if scan.boundUnseenOverlap() == 0 {
+		return scan, true, nil
+	}
+	// A group that is added after this read has no charge of these tokens.
+	groupCount, err := protocol.FetchGroupCount(ctx)
+	if err != nil {
+		return scan, false, err
+	}
 	deadline := protocol.environment.GetTime().Add(accessScanDuration)
-	for isFirstPage := true; int(scan.DecisionGroup) < protocol.layout.DecisionGroupCount && scan.boundUnseenOverlap() > 0; isFirstPage = false {
+	for isFirstPage := true; int(scan.DecisionGroup) < groupCount && scan.boundUnseenOverlap() > 0; isFirstPage = false {
 		if !isFirstPage && protocol.environment.GetTime().After(deadline) {
 			return scan, false, nil
 		}

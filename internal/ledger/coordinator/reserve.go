@@ -68,7 +68,7 @@ func (protocol *Protocol) Reserve(
 		Id:                &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: opened.Reservation.Sequence},
 		CostUnits:         opened.Reservation.CostUnits,
 		FloorUnits:        opened.Reservation.FloorUnits,
-		TransactionDigest: hashTransactionID(opened.Outcome.GetTransaction()),
+		TransactionDigest: decision.HashTransactionID(opened.Outcome.GetTransaction()),
 	})
 	protocol.environment.RunCalls(router.WithOverloadRetry(ctx), calls)
 	answers, err := collectAnswers(calls, cohort)

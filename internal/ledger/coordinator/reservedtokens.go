@@ -19,7 +19,7 @@ func getTokenPrefix(token patient.Token) uint64 {
 
 // addTokenPrefixes completes answers, whose patients the cohort must have resolved.
 func (cohort *Cohort) addTokenPrefixes(answers []*statev1.ShardPatients) {
-	if !cohort.RecordsTokens || cohort.Resolution == nil {
+	if cohort.Resolution == nil {
 		return
 	}
 	positionsByIndex := make(map[patient.Index]int, len(cohort.tokens))

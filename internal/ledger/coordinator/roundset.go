@@ -13,6 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
@@ -52,6 +53,7 @@ func (protocol *Protocol) reserveAttempt(
 	if cohort.NamedCount > maxBatchedPatientCount*uint64(len(calls)) {
 		ctx = router.WithLargeResult(ctx)
 	}
+	startTime := protocol.environment.GetTime()
 	protocol.environment.RunCalls(ctx, calls)
 
 	var repeatedIndexes []int
@@ -66,6 +68,7 @@ func (protocol *Protocol) reserveAttempt(
 		calls[index] = repeatedCalls[position]
 	}
 
+	observeShardReplies(calls, startTime)
 	answers, err := collectAnswers(calls, cohort)
 	for _, answer := range answers {
 		base := patient.HashedSet{Members: patient.OpenPackedSet(answer.PatientSet), SHA256: answer.PatientSetSha256}
@@ -75,6 +78,16 @@ func (protocol *Protocol) reserveAttempt(
 		return answers, nil, err
 	}
 	return answers, sumExhaustion(calls, cohort), err
+}
+
+func observeShardReplies(calls []router.Call, startTime time.Time) {
+	var replies []monitoring.Reply
+	for _, call := range calls {
+		if !call.AnswerTime.IsZero() {
+			replies = append(replies, monitoring.Reply{MemberIndex: int(call.GroupID.GetIndex()), Delay: call.AnswerTime.Sub(startTime)})
+		}
+	}
+	monitoring.ObserveFanOut("shard_reserve", replies)
 }
 
 // sumExhaustion leaves a shard that has not answered out of both sums, so that it moves the fraction in neither direction.

@@ -8,8 +8,10 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // maxSmallPatientCount keeps the admitted set of a small transaction within one command of about 100 kB.
@@ -26,20 +28,22 @@ func IsSmall(open *statev1.OpenTransaction, cohort *Cohort) bool {
 // durable before the caller sees it.
 //
 // Without a granted number, or after any irregular answer, the command only opens the transaction. That binds its key to
-// one sequence number, under which [Protocol.Reserve] continues. It may modify open.
+// one sequence number, under which [Protocol.Reserve] continues. It may modify open. searchedRecordCount is zero, or a
+// result of [decision.Group.SearchTransaction] that did not find the transaction.
 func (batcher *Batcher) ReserveTransaction(
-	ctx context.Context, id sharding.GroupID, open *statev1.OpenTransaction, cohort *Cohort,
+	ctx context.Context, id sharding.GroupID, open *statev1.OpenTransaction, cohort *Cohort, searchedRecordCount uint64,
 ) (*Reservation, error) {
 	protocol := batcher.protocol
 	var answers []*statev1.ShardPatients
 	var reserveErr error
+	reportOpening := func() {}
 	if sequence, found := batcher.pools[id.GetIndex()].takeSequence(open.Shards, protocol.environment.GetTime()); found {
 		calls := appendReserveCalls(nil, cohort.encodeShards(open.Shards), TransactionShardTimeout, &statev1.Reserve{
 			Id:        &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: sequence},
-			CostUnits: open.CostUnits, FloorUnits: open.FloorUnits, TransactionDigest: hashTransactionID(open.Id), Speculative: true,
+			CostUnits: open.CostUnits, FloorUnits: open.FloorUnits, TransactionDigest: decision.HashTransactionID(open.Id), Speculative: true,
 		})
-		batcher.runReserves(ctx, calls)
-		open.Granted = &statev1.GrantedOpening{Sequence: sequence}
+		reportOpening = batcher.runReserves(ctx, calls)
+		open.Granted = &statev1.GrantedOpening{Sequence: sequence, SearchedRecordCount: searchedRecordCount}
 		if answers, reserveErr = collectAnswers(calls, cohort); reserveErr == nil && len(answers) > 0 {
 			cohort.addTokenPrefixes(answers)
 			open.Granted.Admit = makeFinalAdmit(answers, answers, cohort.NamedCount)
@@ -47,7 +51,7 @@ func (batcher *Batcher) ReserveTransaction(
 		// The holds exist, so a full queue must not leave them to the grant's expiry.
 		ctx = router.WithOverloadRetry(ctx)
 	}
-	opened, err := batcher.proposeOpening(ctx, id, open)
+	opened, err := batcher.proposeOpening(router.WithPacingHook(ctx, reportOpening), id, open)
 	switch {
 	case err != nil:
 		return nil, err
@@ -73,7 +77,7 @@ func (batcher *Batcher) proposeOpening(
 		requestTime := protocol.environment.GetTime()
 		defer func() { pool.finishRequest(call.Result.(*statev1.DecisionResult).Grant, requestTime) }()
 	}
-	protocol.environment.RunCalls(router.WithPacing(ctx), calls)
+	protocol.environment.RunCalls(ctx, calls)
 	return calls[0].Result.(*statev1.DecisionResult), calls[0].Err
 }
 
@@ -81,17 +85,18 @@ func (batcher *Batcher) proposeOpening(
 func (coordinator *Coordinator) ReserveDirectTransaction(
 	ctx context.Context, id sharding.GroupID, open *statev1.OpenTransaction, cohort *Cohort, clusterVersion uint32,
 ) (*Reservation, error) {
-	if clusterVersion < clusterversion.Fourth || !IsSmall(open, cohort) || coordinator.router.IsDown(id) || !coordinator.seemsNew(id, open.Id) {
+	var searchedRecordCount uint64
+	var isNew bool
+	if clusterVersion >= clusterversion.Fourth && IsSmall(open, cohort) && !coordinator.router.IsDown(id) {
+		// A retry that reserves first is correct too, but its holds could deny other transactions until they are released.
+		coordinator.router.ReadReplica(id, func(machine statestore.StateMachine) {
+			recordCount, found := versioned.Unwrap(machine).(*decision.Group).SearchTransaction(open.Id)
+			searchedRecordCount, isNew = recordCount, !found
+		})
+	}
+	if !isNew {
 		return coordinator.ReserveTransaction(ctx, id, open, cohort)
 	}
 	coordinator.router.GetPacer().RecordArrival()
-	return coordinator.batcher.ReserveTransaction(ctx, id, open, cohort)
-}
-
-// seemsNew reports whether this node has a replica of the group, and that lacks the transaction. A retry that reserves
-// first is correct too, but its holds could deny other transactions until they are released.
-func (coordinator *Coordinator) seemsNew(id sharding.GroupID, transaction *pomonav1.TransactionID) bool {
-	operation := &statev1.DecisionQuery_GetOutcome{GetOutcome: decision.MakeTransactionSubject(transaction)}
-	result, _ := coordinator.router.QueryLocalDecisions(id, &statev1.DecisionQuery{Operation: operation})
-	return result.Error.GetReason() == apierror.NotFound
+	return coordinator.batcher.ReserveTransaction(ctx, id, open, cohort, searchedRecordCount)
 }

@@ -2,31 +2,18 @@ package coordinator
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 // TransactionShardTimeout is how long a direct transaction waits for a shard. It covers an election.
 const TransactionShardTimeout = 3 * time.Second
-
-// hashTransactionID returns nil for a nil id.
-func hashTransactionID(id *pomonav1.TransactionID) []byte {
-	if id == nil {
-		return nil
-	}
-	input := binary.AppendUvarint(make([]byte, 0, 128), uint64(len(id.Hospital)))
-	hash := sha256.Sum256(append(append(input, id.Hospital...), id.Key...))
-	return hash[:budget.TransactionDigestSize]
-}
 
 func makeOpenCommand(open *statev1.OpenTransaction) *statev1.DecisionCommand {
 	return &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenTransaction{OpenTransaction: open}}

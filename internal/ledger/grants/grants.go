@@ -30,6 +30,7 @@ import (
 // Groups is the part of a router that this package uses.
 type Groups interface {
 	GetLayout() sharding.Layout
+	FindStudyGroup(ctx context.Context, name string) (sharding.GroupID, error)
 	ProposeToCatalog(context.Context, *statev1.CatalogCommand) (*statev1.CatalogResult, error)
 	QueryCatalog(context.Context, *statev1.CatalogQuery) (*statev1.CatalogResult, error)
 	ProposeDecision(context.Context, sharding.GroupID, *statev1.DecisionCommand) (*statev1.DecisionResult, error)
@@ -91,7 +92,11 @@ func CopyGrant(grant *pomonav1.Grant) *statev1.StudyGrant {
 }
 
 func (reconciler *Reconciler) proposeForStudy(ctx context.Context, study string, command *statev1.DecisionCommand) (*statev1.DecisionResult, error) {
-	return reconciler.Groups.ProposeDecision(ctx, reconciler.Groups.GetLayout().GetDecisionGroup(study), command)
+	group, err := reconciler.Groups.FindStudyGroup(ctx, study)
+	if err != nil {
+		return nil, err
+	}
+	return reconciler.Groups.ProposeDecision(ctx, group, command)
 }
 
 // ReturnGrant closes grant, and returns to its project what the study has not spent. It fails if the study can still run.

@@ -92,9 +92,13 @@ func (reconciler *Reconciler) Reconcile(ctx context.Context) error {
 		}
 	}
 	for _, grant := range unlistedGrants {
-		if listings[reconciler.Groups.GetLayout().GetDecisionGroup(grant.Study).GetIndex()] != nil {
-			steps.Go(func() error { return current.reconcileUnlistedGrant(ctx, grant) })
-		}
+		steps.Go(func() error {
+			group, err := reconciler.Groups.FindStudyGroup(ctx, grant.Study)
+			if index := int(group.GetIndex()); err != nil || index >= len(listings) || listings[index] == nil {
+				return err
+			}
+			return current.reconcileUnlistedGrant(ctx, grant)
+		})
 	}
 	err = steps.Wait()
 	for name := range reconciler.plansByStudy.Range {
@@ -221,7 +225,11 @@ func (current *pass) reconcileUnlistedGrant(ctx context.Context, grant *pomonav1
 }
 
 func (reconciler *Reconciler) readStudy(ctx context.Context, name string) (*pomonav1.Study, error) {
-	result, err := reconciler.Groups.QueryDecisions(ctx, reconciler.Groups.GetLayout().GetDecisionGroup(name),
+	group, err := reconciler.Groups.FindStudyGroup(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	result, err := reconciler.Groups.QueryDecisions(ctx, group,
 		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStudy{GetStudy: &pomonav1.GetStudyRequest{Study: name}}})
 	if err != nil {
 		return nil, err

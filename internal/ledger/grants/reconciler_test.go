@@ -119,6 +119,10 @@ func callGroup[Result interface {
 
 func (*ledger) GetLayout() sharding.Layout { return layout }
 
+func (*ledger) FindStudyGroup(_ context.Context, name string) (sharding.GroupID, error) {
+	return layout.HashName(name), nil
+}
+
 func (ledger *ledger) ProposeToCatalog(_ context.Context, command *statev1.CatalogCommand) (*statev1.CatalogResult, error) {
 	return callGroup(ledger, sharding.Catalog, command, false, &statev1.CatalogResult{})
 }
@@ -152,13 +156,13 @@ func (ledger *ledger) createStudy(name string, hasGrant bool) {
 		}
 		create.Grant = grants.CopyGrant(grant)
 	}
-	_, _ = ledger.ProposeDecision(context.Background(), layout.GetDecisionGroup(name),
+	_, _ = ledger.ProposeDecision(context.Background(), layout.HashName(name),
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
 }
 
 func (ledger *ledger) stopStudy(name string) {
 	stop := &statev1.SetStudyState{Study: name, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
-	_, _ = ledger.ProposeDecision(context.Background(), layout.GetDecisionGroup(name),
+	_, _ = ledger.ProposeDecision(context.Background(), layout.HashName(name),
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_SetStudyState{SetStudyState: stop}})
 }
 
@@ -296,7 +300,7 @@ func TestClosedGrantReturnsWithoutATimeout(t *testing.T) {
 	ledger.stopStudy("study")
 	_, projects := ledger.readState()
 	closing := &statev1.DecisionCommand_CloseGrant{CloseGrant: &statev1.CloseGrant{Study: "study", Id: projects.Grants[0].Id}}
-	testutil.Must(ledger.ProposeDecision(t.Context(), layout.GetDecisionGroup("study"), &statev1.DecisionCommand{Operation: closing}))
+	testutil.Must(ledger.ProposeDecision(t.Context(), layout.HashName("study"), &statev1.DecisionCommand{Operation: closing}))
 	testutil.RequireNoError(t, ledger.reconciler.Reconcile(t.Context()))
 	if _, grantCount := ledger.checkCopies(t); grantCount != 0 {
 		t.Errorf("%d grants are open, expected none", grantCount)

@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -13,9 +14,13 @@ import (
 
 const (
 	maxBatchedRequestBytes = 4 << 10
-	// maxBatchDelay and fullBatchLength configure each [batching.Queue].
-	maxBatchDelay   = 4 * time.Millisecond
-	fullBatchLength = 40
+	// These configure each [batching.Queue]. A transaction's caller usually waits for its steps, and a reader often polls.
+	maxBatchDelay                               = 4 * time.Millisecond
+	transactionDelayFraction, readDelayFraction = 0.25, 1
+	fullBatchLength                             = 40
+	// A batch that lasts slowBatchDuration gives each group its own queues, until separationDuration after its end.
+	slowBatchDuration  = 100 * time.Millisecond
+	separationDuration = 5 * time.Second
 )
 
 type (
@@ -23,25 +28,65 @@ type (
 	batchedRead        = batchedCall[*pomonav1.ReadCall, *pomonav1.ReadResult]
 )
 
-// groupQueues batches the calls to one group. It keeps commits apart from reservations, because a commit
-// waits for no shard and has a higher priority.
-type groupQueues struct {
+// queueKey is a node, for all groups that it leads, or else one group.
+//
+// A call costs a node far less than its RPC, so groups with the same leader share their queues. A batch is as slow as its
+// slowest group, though. So they share only while all batches are fast, and a slow one ends that within slowBatchDuration.
+type queueKey struct {
+	isShared bool
+	leader   int
+	group    sharding.GroupID
+}
+
+// callQueues keeps commits apart from reservations, because a commit waits for no shard and has a higher priority.
+type callQueues struct {
 	reads                 *batching.Queue[batchedRead]
 	reservations, commits *batching.Queue[batchedTransaction]
 }
 
-func newQueue[Call any](send func([]Call)) *batching.Queue[Call] {
-	return &batching.Queue[Call]{Send: send, MaxDelay: maxBatchDelay, FullBatchLength: fullBatchLength}
+// separation decides whether each group has its own queues. It is safe for concurrent use, and the zero value says no.
+type separation struct {
+	slowBatchCount atomic.Int32
+	endTime        atomic.Pointer[time.Time]
 }
 
-func (client *Client) getQueues(group sharding.GroupID) *groupQueues {
-	stored, found := client.queuesByGroup.Load(group)
+func (state *separation) isActive() bool {
+	endTime := state.endTime.Load()
+	return state.slowBatchCount.Load() > 0 || endTime != nil && time.Now().Before(*endTime)
+}
+
+// watchBatch calls onSlow once the batch is slow, unless the caller has called endBatch by then.
+func (state *separation) watchBatch(onSlow func()) (endBatch func()) {
+	timer := time.AfterFunc(slowBatchDuration, func() {
+		state.slowBatchCount.Add(1)
+		onSlow()
+	})
+	return func() {
+		if !timer.Stop() {
+			state.endTime.Store(new(time.Now().Add(separationDuration)))
+			state.slowBatchCount.Add(-1)
+		}
+	}
+}
+
+func newQueue[Call any](send func([]Call), maxDelayFraction float64) *batching.Queue[Call] {
+	return &batching.Queue[Call]{Send: send, MaxDelay: maxBatchDelay, MaxDelayFraction: maxDelayFraction, FullBatchLength: fullBatchLength}
+}
+
+func (client *Client) getQueues(group sharding.GroupID) *callQueues {
+	key := queueKey{group: group}
+	if leader, found := client.nodes.findLeader(group); found && !client.separation.isActive() {
+		key = queueKey{isShared: true, leader: leader}
+	}
+	stored, found := client.queuesByKey.Load(key)
 	if !found {
-		stored, _ = client.queuesByGroup.LoadOrStore(group, &groupQueues{
-			newQueue(client.sendReads), newQueue(client.sendTransactions), newQueue(client.sendTransactions),
+		sendReads := func(batch []batchedRead) { client.sendReads(batch, key.isShared) }
+		stored, _ = client.queuesByKey.LoadOrStore(key, &callQueues{
+			newQueue(sendReads, readDelayFraction),
+			newQueue(client.sendTransactions, transactionDelayFraction), newQueue(client.sendTransactions, transactionDelayFraction),
 		})
 	}
-	return stored.(*groupQueues)
+	return stored.(*callQueues)
 }
 
 type batchResult interface{ GetError() *pomonav1.Error }
@@ -62,7 +107,7 @@ func (batched batchedCall[Call, Result]) GetContext() context.Context { return b
 func callInBatch[Request, Response, Call any, Result batchResult](
 	ctx context.Context, client *Client, method stubMethod[Request, Response], request *Request,
 	wrapped Call, getResponse func(Result) *Response,
-	selectQueue func(*groupQueues) *batching.Queue[batchedCall[Call, Result]],
+	selectQueue func(*callQueues) *batching.Queue[batchedCall[Call, Result]],
 ) (*Response, error) {
 	call := newPendingCall(client, method, request, smallCall)
 	call.sendInBatch = func(ctx context.Context, group sharding.GroupID, sendAlone func() passResult) passResult {
@@ -85,13 +130,13 @@ func callInBatch[Request, Response, Call any, Result batchResult](
 	return convertResponse[Response](call.retryUntilAnswered(ctx))
 }
 
-func selectReads(queues *groupQueues) *batching.Queue[batchedRead] { return queues.reads }
+func selectReads(queues *callQueues) *batching.Queue[batchedRead] { return queues.reads }
 
-func selectReservations(queues *groupQueues) *batching.Queue[batchedTransaction] {
+func selectReservations(queues *callQueues) *batching.Queue[batchedTransaction] {
 	return queues.reservations
 }
 
-func selectCommits(queues *groupQueues) *batching.Queue[batchedTransaction] { return queues.commits }
+func selectCommits(queues *callQueues) *batching.Queue[batchedTransaction] { return queues.commits }
 
 // deliverResult has an unavailable call sent alone, which tries another node and learns whether its group is down.
 func (batched batchedCall[Call, Result]) deliverResult(result Result) {
@@ -107,10 +152,18 @@ func (batched batchedCall[Call, Result]) deliverResult(result Result) {
 }
 
 // sendBatch makes one pass with the calls of batch that have not expired, and retries nothing. It returns those
-// calls and their results, or nothing if it has answered them itself.
+// calls and their results, or nothing if it has answered them itself. If splitsWhenSlow, it abandons a slow batch, whose
+// calls are then sent alone.
 func sendBatch[Call any, Result batchResult](
-	batch []batchedCall[Call, Result], newBatchCall func([]Call) *pendingCall,
+	client *Client, batch []batchedCall[Call, Result], splitsWhenSlow bool, newBatchCall func([]Call) *pendingCall,
 ) ([]batchedCall[Call, Result], []Result) {
+	splitCtx, split := context.WithCancel(context.Background())
+	defer split()
+	defer client.separation.watchBatch(func() {
+		if splitsWhenSlow {
+			split()
+		}
+	})()
 	batch = slices.DeleteFunc(batch, func(batched batchedCall[Call, Result]) bool { return batched.ctx.Err() != nil })
 	if len(batch) < 2 {
 		for _, batched := range batch {
@@ -122,7 +175,7 @@ func sendBatch[Call any, Result batchResult](
 	for index, batched := range batch {
 		calls[index] = batched.call
 	}
-	ctx, cancel := batching.WithLatestDeadline(context.Background(), batch)
+	ctx, cancel := batching.WithLatestDeadline(splitCtx, batch)
 	defer cancel()
 	result := newBatchCall(calls).tryEachNode(ctx, false, retryHistory{})
 	if result.err == nil {
@@ -130,7 +183,7 @@ func sendBatch[Call any, Result batchResult](
 			return batch, results
 		}
 	}
-	if !apierror.IsRetryable(result.err) {
+	if !apierror.IsRetryable(result.err) || splitCtx.Err() != nil {
 		// The error may not apply to each call, as when the caller's role may not send batches.
 		result = passResult{}
 	}
@@ -145,8 +198,9 @@ func sendBatch[Call any, Result batchResult](
 	return nil, nil
 }
 
-func (client *Client) sendReads(batch []batchedRead) {
-	batch, results := sendBatch(batch, func(calls []*pomonav1.ReadCall) *pendingCall {
+// sendReads takes the calls of several groups if isShared. Unlike transactions, a ledger node never leaves reads unfinished.
+func (client *Client) sendReads(batch []batchedRead, isShared bool) {
+	batch, results := sendBatch(client, batch, isShared, func(calls []*pomonav1.ReadCall) *pendingCall {
 		return newPendingCall(client, stub.BatchReads, &pomonav1.BatchReadsRequest{Calls: calls}, smallCall)
 	})
 	for index, result := range results {
@@ -158,7 +212,7 @@ func (client *Client) sendReads(batch []batchedRead) {
 // only for each other.
 func (client *Client) sendTransactions(batch []batchedTransaction) {
 	for len(batch) > 0 {
-		sent, results := sendBatch(batch, func(calls []*pomonav1.TransactionCall) *pendingCall {
+		sent, results := sendBatch(client, batch, false, func(calls []*pomonav1.TransactionCall) *pendingCall {
 			request := &pomonav1.BatchTransactionsRequest{Calls: calls, AllowUnfinished: true}
 			return newPendingCall(client, stub.BatchTransactions, request, smallCall)
 		})

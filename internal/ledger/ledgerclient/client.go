@@ -39,8 +39,9 @@ type Client struct {
 	budgets sync.Map
 	// downErrors maps a sharding.GroupID to the error that reported it down, until some node answers a call for it.
 	downErrors sync.Map
-	// queuesByGroup maps a sharding.GroupID to its *groupQueues.
-	queuesByGroup sync.Map
+	// queuesByKey maps a queueKey to its *callQueues.
+	queuesByKey sync.Map
+	separation  separation
 }
 
 var _ pomonav1connect.LedgerServiceClient = (*Client)(nil)

@@ -104,6 +104,7 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 					client.nodes.announcement.readHeader(result.responseHeader)
 					hint, _ := readHint(result.responseHeader)
 					client.nodes.recordAnswer(call.request, result.earlierNodes, result.node, hint)
+					client.nodes.preferNode(result.responseHeader.Get(nearHeader))
 					client.setDownError(client.nodes.findGroup(call.request), nil)
 				}
 				return passResult{result.response, result.err, cause}

@@ -16,6 +16,7 @@ const hintHeader = "Pomona-Leader"
 
 // Hint tells a client where to send its next call for the same group.
 type Hint struct {
+	// Layout is one in which the request's study or key hashes to its group.
 	Layout sharding.Layout
 	// LeaderAddress is the leader of the request's group, as the ledger nodes dial it.
 	LeaderAddress string
@@ -31,6 +32,12 @@ func readHint(header http.Header) (hint Hint, found bool) {
 	_, err := fmt.Sscan(header.Get(hintHeader), &hint.Layout.ShardCount, &hint.Layout.DecisionGroupCount, &hint.LeaderAddress)
 	return hint, err == nil
 }
+
+// nearHeader holds the HOST:PORT of a node that is nearer to the leaders than the one that answered.
+const nearHeader = "Pomona-Near"
+
+// WriteNearNode tells the client where to send its next calls that have no group.
+func WriteNearNode(header http.Header, address string) { header.Set(nearHeader, address) }
 
 const groupDownHeader = "Pomona-Group-Down"
 

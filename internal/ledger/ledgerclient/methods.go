@@ -38,6 +38,13 @@ func (client *Client) GetStatus(ctx context.Context, request *pomonav1.GetStatus
 	return callLedger(ctx, client, stub.GetStatus, request, largeCall)
 }
 
+// AddDecisionGroups calls LedgerService.AddDecisionGroups.
+func (client *Client) AddDecisionGroups(
+	ctx context.Context, request *pomonav1.AddDecisionGroupsRequest,
+) (*pomonav1.AddDecisionGroupsResponse, error) {
+	return callLedger(ctx, client, stub.AddDecisionGroups, request, largeCall)
+}
+
 // UpdateNodes calls LedgerService.UpdateNodes. If request.BaseVersion is zero, it
 // first sets it to the current version.
 func (client *Client) UpdateNodes(ctx context.Context, request *pomonav1.UpdateNodesRequest) (*pomonav1.UpdateNodesResponse, error) {
@@ -199,11 +206,6 @@ func (client *Client) GetProject(ctx context.Context, request *pomonav1.GetProje
 	return callLedger(ctx, client, stub.GetProject, request, largeCall)
 }
 
-// CreateStudy calls LedgerService.CreateStudy.
-func (client *Client) CreateStudy(ctx context.Context, request *pomonav1.CreateStudyRequest) (*pomonav1.CreateStudyResponse, error) {
-	return callLedger(ctx, client, stub.CreateStudy, request, largeCall)
-}
-
 // GetStudy calls LedgerService.GetStudy.
 func (client *Client) GetStudy(ctx context.Context, request *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error) {
 	return callLedger(ctx, client, stub.GetStudy, request, smallCall)
@@ -221,6 +223,18 @@ func (client *Client) SetStudyState(ctx context.Context, request *pomonav1.SetSt
 	request = proto.CloneOf(request)
 	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
 	return callLedger(ctx, client, stub.SetStudyState, request, smallCall)
+}
+
+// UpdateStudy calls LedgerService.UpdateStudy.
+func (client *Client) UpdateStudy(ctx context.Context, request *pomonav1.UpdateStudyRequest) (*pomonav1.UpdateStudyResponse, error) {
+	request = proto.CloneOf(request)
+	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
+	return callLedger(ctx, client, stub.UpdateStudy, request, smallCall)
+}
+
+// GetBundle calls LedgerService.GetBundle.
+func (client *Client) GetBundle(ctx context.Context, request *pomonav1.GetBundleRequest) (*pomonav1.GetBundleResponse, error) {
+	return callLedger(ctx, client, stub.GetBundle, request, selectCallKind(true))
 }
 
 // ListAttempts calls LedgerService.ListAttempts.
@@ -298,27 +312,9 @@ func (client *Client) AbortAttempt(ctx context.Context, request *pomonav1.AbortA
 	return callLedger(ctx, client, stub.AbortAttempt, request, smallCall)
 }
 
-// StageSum calls LedgerService.StageSum.
-func (client *Client) StageSum(ctx context.Context, request *pomonav1.StageSumRequest) (*pomonav1.StageSumResponse, error) {
-	return callLedger(ctx, client, stub.StageSum, request, largeCall)
-}
-
 // CommitAttempt calls LedgerService.CommitAttempt.
 func (client *Client) CommitAttempt(ctx context.Context, request *pomonav1.CommitAttemptRequest) (*pomonav1.CommitAttemptResponse, error) {
 	return callLedger(ctx, client, stub.CommitAttempt, request, largeCall)
-}
-
-// GetCommittedRound calls LedgerService.GetCommittedRound.
-func (client *Client) GetCommittedRound(
-	ctx context.Context,
-	request *pomonav1.GetCommittedRoundRequest,
-) (*pomonav1.GetCommittedRoundResponse, error) {
-	return callLedger(ctx, client, stub.GetCommittedRound, request, smallCall)
-}
-
-// ReleaseModel calls LedgerService.ReleaseModel.
-func (client *Client) ReleaseModel(ctx context.Context, request *pomonav1.ReleaseModelRequest) (*pomonav1.ReleaseModelResponse, error) {
-	return callLedger(ctx, client, sendRelease, request, largeCall)
 }
 
 // FailRound calls LedgerService.FailRound.

@@ -17,7 +17,10 @@ const (
 	maxSuspicion = 32 * time.Second
 )
 
-const maxLearnedNodeCount = 4096
+const (
+	maxLearnedNodeCount  = 4096
+	maxLearnedStudyCount = 1 << 16
+)
 
 // nodeSelector remembers the nodes' health and the groups' leaders. A node is an
 // index into addresses.
@@ -34,10 +37,12 @@ type nodeSelector struct {
 	announced  *[]string
 	spareNodes map[int]bool
 	// defaultNode receives the calls whose leader is unknown. It starts at random,
-	// which spreads clients over the nodes, and changes only after a failure.
+	// which spreads clients over the nodes, and changes only after a failure or to a node nearer to the leaders.
 	defaultNode    int
 	layout         sharding.Layout
 	leadersByGroup map[sharding.GroupID]int
+	// groupsByStudy has the studies that precede the addition of groups, and are not where their names hash in layout.
+	groupsByStudy map[string]sharding.GroupID
 }
 
 type nodeHealth struct {
@@ -53,6 +58,7 @@ func newNodeSelector(addresses []string) *nodeSelector {
 		health:         make([]nodeHealth, len(addresses)),
 		defaultNode:    rand.N(max(len(addresses), 1)),
 		leadersByGroup: map[sharding.GroupID]int{},
+		groupsByStudy:  map[string]sharding.GroupID{},
 		spareNodes:     map[int]bool{},
 	}
 }
@@ -61,7 +67,22 @@ func newNodeSelector(addresses []string) *nodeSelector {
 func (selector *nodeSelector) findGroup(request any) sharding.GroupID {
 	selector.mutex.Lock()
 	defer selector.mutex.Unlock()
+	return selector.findGroupLocked(request)
+}
+
+func (selector *nodeSelector) findGroupLocked(request any) sharding.GroupID {
+	if group, found := selector.groupsByStudy[sharding.FindStudyName(request)]; found {
+		return group
+	}
 	return selector.layout.FindGroup(request)
+}
+
+// findLeader returns the node that a response has named as the leader of group.
+func (selector *nodeSelector) findLeader(group sharding.GroupID) (node int, found bool) {
+	selector.mutex.Lock()
+	defer selector.mutex.Unlock()
+	node, found = selector.leadersByGroup[group]
+	return node, found
 }
 
 func (selector *nodeSelector) getAddress(node int) string {
@@ -84,7 +105,7 @@ func (selector *nodeSelector) orderNodes(request any) []int {
 			}
 		}
 	}
-	firstNode, found := selector.leadersByGroup[selector.layout.FindGroup(request)]
+	firstNode, found := selector.leadersByGroup[selector.findGroupLocked(request)]
 	if !found {
 		firstNode = selector.defaultNode
 	}
@@ -129,10 +150,35 @@ func (selector *nodeSelector) recordAnswer(request any, earlierNodes []int, answ
 	selector.addNodeLocked(hint.LeaderAddress)
 	if leader := slices.Index(selector.addresses, hint.LeaderAddress); leader >= 0 {
 		delete(selector.spareNodes, leader)
-		selector.layout = hint.Layout
-		if group := hint.Layout.FindGroup(request); group != 0 {
-			selector.leadersByGroup[group] = leader
-		}
+		selector.recordHintLocked(request, hint.Layout, leader)
+	}
+}
+
+// recordHintLocked keeps the layout with the most groups. A hint has fewer if the request's study precedes some of them.
+func (selector *nodeSelector) recordHintLocked(request any, layout sharding.Layout, leader int) {
+	if layout.DecisionGroupCount >= selector.layout.DecisionGroupCount {
+		selector.layout = layout
+	}
+	group := layout.FindGroup(request)
+	if group == 0 {
+		return
+	}
+	selector.leadersByGroup[group] = leader
+	if name := sharding.FindStudyName(request); name != "" && group != selector.findGroupLocked(request) &&
+		len(selector.groupsByStudy) < maxLearnedStudyCount {
+		selector.groupsByStudy[name] = group
+	}
+}
+
+// preferNode makes address the default node, unless it is empty, unknown or suspected.
+func (selector *nodeSelector) preferNode(address string) {
+	if address == "" {
+		return
+	}
+	selector.mutex.Lock()
+	defer selector.mutex.Unlock()
+	if node := slices.Index(selector.addresses, address); node >= 0 && !time.Now().Before(selector.health[node].suspicionEndTime) {
+		selector.defaultNode = node
 	}
 }
 

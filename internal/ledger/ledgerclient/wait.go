@@ -81,6 +81,11 @@ func CheckRebalanced(status *pomonav1.GetStatusResponse, minVersion uint64) erro
 	if status.PlacementVersion >= minVersion && !status.Rebalancing {
 		return nil
 	}
+	if addition := status.GroupAddition; len(addition.GetAwaitedNodeIds()) > 0 {
+		return fmt.Errorf("the added decision groups wait for the ledger nodes %v: see 'pomona status'", addition.AwaitedNodeIds)
+	} else if addition != nil {
+		return fmt.Errorf("the addition of decision groups, up to %d, has not finished", addition.DecisionGroupCount)
+	}
 	var moving []sharding.GroupID
 	for _, group := range status.Groups {
 		if slices.ContainsFunc(group.Replicas, (*pomonav1.ReplicaStatus).GetLeaving) {
@@ -88,4 +93,42 @@ func CheckRebalanced(status *pomonav1.GetStatusResponse, minVersion uint64) erro
 		}
 	}
 	return fmt.Errorf("placement version %d is rebalancing, and the moving groups are %q", status.PlacementVersion, moving)
+}
+
+// CheckGroupsAdded is [CheckRebalanced], and also requires an aggregator in every decision group if any of them has one.
+func CheckGroupsAdded(status *pomonav1.GetStatusResponse, minVersion uint64) error {
+	if err := CheckRebalanced(status, minVersion); err != nil {
+		return err
+	}
+	hasAggregator := slices.ContainsFunc(status.Groups, func(group *pomonav1.GroupStatus) bool { return len(group.Aggregators) > 0 })
+	for _, group := range status.Groups {
+		if hasAggregator && group.Kind == pomonav1.GroupKind_GROUP_KIND_DECISION && len(group.Aggregators) == 0 {
+			return fmt.Errorf("%s has no aggregator", sharding.MakeGroupID(group.Kind, group.Index))
+		}
+	}
+	return nil
+}
+
+// UpdateNodesAndWait changes the nodes, and waits until the replicas have moved.
+func UpdateNodesAndWait(ctx context.Context, ledger *Client, request *pomonav1.UpdateNodesRequest) error {
+	response, err := ledger.UpdateNodes(ctx, request)
+	if err != nil {
+		return err
+	}
+	return waitUntilRebalanced(ctx, ledger, response.PlacementVersion)
+}
+
+// AddGroupsAndWait raises the count of decision groups to groupCount, and waits until they are in use.
+func AddGroupsAndWait(ctx context.Context, ledger *Client, groupCount int) error {
+	response, err := ledger.AddDecisionGroups(ctx, &pomonav1.AddDecisionGroupsRequest{DecisionGroupCount: uint32(groupCount)})
+	if err != nil {
+		return err
+	}
+	return waitUntilRebalanced(ctx, ledger, response.PlacementVersion)
+}
+
+func waitUntilRebalanced(ctx context.Context, ledger *Client, minVersion uint64) error {
+	_, err := WaitForStatus(ctx, ledger, &pomonav1.GetStatusRequest{},
+		func(status *pomonav1.GetStatusResponse) error { return CheckRebalanced(status, minVersion) })
+	return err
 }

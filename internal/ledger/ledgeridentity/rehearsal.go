@@ -35,6 +35,7 @@ func checkRehearsalCall(request *http.Request, responseHeader http.Header) error
 			pomonav1connect.LedgerServiceGetAllowanceHistogramProcedure,
 			pomonav1connect.LedgerServiceGetTransactionProcedure,
 			pomonav1connect.LedgerServiceGetStudyProcedure,
+			pomonav1connect.LedgerServiceGetBundleProcedure,
 			pomonav1connect.LedgerServiceListStudiesProcedure,
 			pomonav1connect.LedgerServiceListAttemptsProcedure,
 			pomonav1connect.LedgerServiceGetModelProcedure,

@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -32,8 +34,9 @@ type Cluster struct {
 	// Clock drives the timeouts of leases and transactions on all nodes.
 	Clock Clock
 
-	t         testing.TB
-	stopFuncs map[uint64]func()
+	t                testing.TB
+	stopFuncs        map[uint64]func()
+	extraStopTimeout atomic.Int64
 }
 
 // Start initializes and runs a cluster until the test ends, and waits until every
@@ -102,7 +105,11 @@ func (cluster *Cluster) StartNodes(nodeIDs ...uint64) {
 		logger := slog.New(slog.NewTextHandler(cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("node", nodeID)
 		go func() {
 			defer close(stopped)
-			if err := ledger.RunWithClock(ctx, cluster.Configs[nodeID-1], logger, cluster.Clock.ReadTime); err != nil {
+			timing := ledger.Timing{
+				ReadClock:           cluster.Clock.ReadTime,
+				GetExtraStopTimeout: func() time.Duration { return time.Duration(cluster.extraStopTimeout.Load()) },
+			}
+			if err := ledger.RunWithTiming(ctx, cluster.Configs[nodeID-1], logger, timing); err != nil {
 				cluster.t.Errorf("run ledger node %d: %v", nodeID, err)
 			}
 		}()
@@ -123,6 +130,13 @@ func (cluster *Cluster) StopNodes(nodeIDs ...uint64) {
 		}
 	}
 	stopping.Wait()
+}
+
+// StopWithWitnesses stops a node, which waits for the witnesses of its clean stop however slow the machine is. They must be running.
+func (cluster *Cluster) StopWithWitnesses(nodeID uint64) {
+	cluster.extraStopTimeout.Store(int64(30 * time.Second))
+	defer cluster.extraStopTimeout.Store(0)
+	cluster.StopNodes(nodeID)
 }
 
 // NewClient returns a client for a principal such as "operator/admin" or

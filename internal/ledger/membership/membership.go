@@ -6,6 +6,7 @@
 //	             and the catalog's leader plans the next moves
 //	replace.go   the catalog's leader replaces the nodes that stay unreachable
 //	operator.go  the operator's changes of the nodes
+//	growth.go    the operator's addition of decision groups, which the catalog's leader completes
 //	excuse.go    the operator's excuses, which every node stores and passes on
 //
 // No move keeps state outside the catalog and the Raft groups, and each step can be

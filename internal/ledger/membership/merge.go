@@ -21,11 +21,6 @@ func (manager *Manager) suspendUnconfirmedMerges(ctx context.Context, _ sharding
 	manager.repeatCheck(ctx, clusterversion.Third, coordinator.New(ctx, manager.Router).SuspendUnconfirmedMerges)
 }
 
-// bindMergedCeilings is the work of the catalog's leader, for the merges of cluster version 2.
-func (manager *Manager) bindMergedCeilings(ctx context.Context, _ sharding.GroupID, _ uint64) {
-	manager.repeatCheck(ctx, clusterversion.Third, coordinator.New(ctx, manager.Router).BindMergedCeilings)
-}
-
 // repeatCheck calls runCheck every checkInterval from cluster version minVersion, until ctx ends.
 func (manager *Manager) repeatCheck(ctx context.Context, minVersion uint32, runCheck func(context.Context) error) {
 	for transport.Sleep(ctx, checkInterval) == nil {
@@ -36,24 +31,5 @@ func (manager *Manager) repeatCheck(ctx context.Context, minVersion uint32, runC
 		// The next iteration repeats what has failed.
 		_ = runCheck(checkCtx)
 		cancel()
-	}
-}
-
-// migratePriorSpend is the work of a shard's leader from cluster version 4, until the shard's prior spend is converted.
-func (manager *Manager) migratePriorSpend(ctx context.Context, id sharding.GroupID, _ uint64) {
-	protocol := coordinator.New(ctx, manager.Router)
-	for delay := time.Duration(0); transport.Sleep(ctx, delay) == nil; {
-		if manager.Placements.GetClusterVersion() < clusterversion.Fourth {
-			delay = retryInterval
-			continue
-		}
-		// A person who stays denied is checked less and less often.
-		delay = min(max(2*delay, retryInterval), checkTimeout)
-		stepCtx, cancel := context.WithTimeout(ctx, checkTimeout)
-		// The next iteration continues after an error.
-		isFinished, _ := protocol.MigratePriorSpend(stepCtx, id.GetIndex())
-		if cancel(); isFinished {
-			return
-		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
@@ -42,6 +43,12 @@ func (manager *Manager) runPlanner(ctx context.Context, _ sharding.GroupID, _ ui
 // planNextCommand returns nil if the placement must not change now.
 func (manager *Manager) planNextCommand(ctx context.Context, current *statev1.Placement, outages placement.Outages) *statev1.CatalogCommand {
 	if current.Rebalancing {
+		// A node of version 3 could not apply the sets.
+		if sets := placement.PlanReplicaSets(current, outages); sets != nil && current.ClusterVersion >= clusterversion.Fourth {
+			command := newPlanCommand(current, nil)
+			command.GetApplyPlan().ReplicaSets = sets
+			return command
+		}
 		if plan := placement.PlanMoves(current, outages); len(plan) > 0 || !slices.ContainsFunc(current.Groups, placement.IsMoving) {
 			return newPlanCommand(current, plan)
 		}
@@ -59,7 +66,7 @@ func newPlanCommand(current *statev1.Placement, plan []*statev1.GroupPlacement) 
 func (manager *Manager) runMoves(ctx context.Context, id sharding.GroupID, term uint64) {
 	for warningTime := time.Now().Add(warningInterval); ctx.Err() == nil; {
 		current, changed := manager.Placements.WatchPlacement()
-		if !placement.IsMoving(placement.FindGroup(current, uint32(id))) {
+		if group := placement.FindGroup(current, uint32(id)); !placement.IsMoving(group) && !group.GetIsNew() {
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -86,7 +93,10 @@ func (manager *Manager) finishMove(ctx context.Context, id sharding.GroupID, ter
 		return err
 	}
 	group := placement.FindGroup(manager.Placements.GetPlacement(), uint32(id))
-	if !placement.IsMoving(group) {
+	if group.GetIsNew() {
+		// A group with a leader exists on a majority, so any voter that lacks it now recovers as from an empty disk.
+		return manager.reportMove(ctx, group)
+	} else if !placement.IsMoving(group) {
 		return nil
 	}
 	status, err := manager.Host.GetStatus(uint32(id))
@@ -129,16 +139,15 @@ func (manager *Manager) finishMove(ctx context.Context, id sharding.GroupID, ter
 			return errLeadershipChanged
 		}
 	}
-	_, err = manager.proposeChange(
-		ctx,
-		&statev1.CatalogCommand{
-			Operation: &statev1.CatalogCommand_FinishMove{
-				FinishMove: &statev1.FinishMove{GroupId: uint32(id), MoveVersion: group.MoveVersion},
-			},
-		},
-	)
+	err = manager.reportMove(ctx, group)
 	if err == nil {
 		manager.Logger.Info("a replica has moved", "group", id, "from", group.Leaving, "to", group.Incoming)
 	}
+	return err
+}
+
+func (manager *Manager) reportMove(ctx context.Context, group *statev1.GroupPlacement) error {
+	finish := &statev1.FinishMove{GroupId: group.GroupId, MoveVersion: group.MoveVersion}
+	_, err := manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_FinishMove{FinishMove: finish}})
 	return err
 }

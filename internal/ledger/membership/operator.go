@@ -14,7 +14,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
-	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -109,8 +108,10 @@ func (manager *Manager) checkNode(ctx context.Context, node *pomonav1.LedgerNode
 		return apierror.New(apierror.InvalidArgument, "node %d has version %d, expected at least version %d",
 			node.Id, response.Version, minVersion)
 	}
-	if layout := (sharding.Layout{ShardCount: int(response.ShardCount), DecisionGroupCount: int(response.DecisionGroupCount)}); layout != manager.Router.GetLayout() {
-		return apierror.New(apierror.InvalidArgument, "node %d has layout %+v, expected %+v", node.Id, layout, manager.Router.GetLayout())
+	if layout := manager.Router.GetLayout(); int(response.ShardCount) != layout.ShardCount || int(response.DecisionGroupCount) != layout.GetFirstGroupCount() {
+		return apierror.New(apierror.InvalidArgument,
+			"node %d has ledger.shard_count %d and ledger.decision_group_count %d, expected the layout of the other nodes' files: %d and %d",
+			node.Id, response.ShardCount, response.DecisionGroupCount, layout.ShardCount, layout.GetFirstGroupCount())
 	}
 	return nil
 }

@@ -85,6 +85,30 @@ func TestMajorityResumesAfterACrashWhileANodeIsDown(t *testing.T) {
 	f.checkCharges()
 }
 
+// No rule lets both of these histories resume unattended: see proof 3 in journal/absent-voters.md.
+func TestTwoAbsentNodesAllowRestartsAndReplaceALostNodeAfterItsExcuse(t *testing.T) {
+	t.Parallel()
+	f := startConfiguredFixture(t, localcluster.Topology{LedgerNodeCount: 5, ReplicaCount: 5}, nil)
+	f.killNodes(4, 5)
+	f.waitForAbsence(4, 5)
+	f.killNodes(2, 3)
+	f.startNodes(2, 3)
+	f.waitForCommits()
+
+	f.killNodes(1)
+	f.startNodes(4, 5)
+	f.waitForStatus(func(status *pomonav1.GetStatusResponse) error {
+		if len(status.Nodes) != 5 || !status.Nodes[3].Reachable || !status.Nodes[4].Reachable {
+			return fmt.Errorf("nodes are %v, expected nodes 4 and 5 to answer", status.Nodes)
+		}
+		return nil
+	})
+	f.checkCommand(1, "run 'pomona node excuse 1 --fenced'", "status")
+	f.checkCommand(0, "Nodes [2 3 4 5] excuse", "node", "excuse", "1", "--fenced")
+	f.waitForAbsence(1)
+	f.checkCharges()
+}
+
 func TestDeadNodeIsReplacedUnattended(t *testing.T) {
 	t.Parallel()
 	for name, topology := range map[string]localcluster.Topology{"standby": {StandbyNodeCount: 1}, "spare": {LedgerNodeCount: 4}} {

@@ -26,13 +26,20 @@ func (manager *Manager) runReplicas(ctx context.Context) {
 	isRunning, deletedGroups := map[sharding.GroupID]bool{}, make(chan sharding.GroupID)
 	for {
 		current, changed := manager.Placements.WatchPlacement()
-		for _, id := range manager.Router.ListGroups() {
-			if isRunning[id] || (!manager.isPlacedHere(current, id) && !slices.Contains(storedGroupIDs, uint32(id))) {
+		groupIDs := slices.Clone(storedGroupIDs)
+		for _, group := range current.Groups {
+			if slices.Contains(placement.ListHosts(group), manager.NodeID) {
+				groupIDs = append(groupIDs, group.GroupId)
+			}
+		}
+		for _, groupID := range groupIDs {
+			id, isStored := sharding.GroupID(groupID), slices.Contains(storedGroupIDs, groupID)
+			if isRunning[id] {
 				continue
 			}
 			isRunning[id] = true
 			running.Go(func() {
-				if manager.runReplica(ctx, id) == nil {
+				if (isStored || manager.createIfNew(ctx, id) == nil) && manager.runReplica(ctx, id) == nil {
 					select {
 					case deletedGroups <- id:
 					case <-ctx.Done():
@@ -68,18 +75,16 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 	running.Go(func() { manager.Router.FollowLocalReplica(id) })
 	running.Go(func() { manager.runWhileLeading(ctx, id, manager.runMoves) })
 	running.Go(func() { manager.runWhileLeading(ctx, id, manager.followClusterVersion) })
+	running.Go(func() { manager.runWhileLeading(ctx, id, manager.runMigrations) })
 	running.Go(func() { manager.runWhileLeading(ctx, id, manager.Archiver.LeadGroup) })
 	switch id.GetKind() {
 	case pomonav1.GroupKind_GROUP_KIND_CATALOG:
 		running.Go(func() { manager.watchLocalCatalog(ctx) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.runPlanner) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.raiseClusterVersion) })
-		running.Go(func() { manager.runWhileLeading(ctx, id, manager.assignLedgerID) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.suspendUnconfirmedMerges) })
-		running.Go(func() { manager.runWhileLeading(ctx, id, manager.bindMergedCeilings) })
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.reconcileGrants) })
-	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
-		running.Go(func() { manager.runWhileLeading(ctx, id, manager.migratePriorSpend) })
+		running.Go(func() { manager.runWhileLeading(ctx, id, manager.completeGrowth) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() {
 			settlement.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger, ReadClock: manager.ReadClock}.Run(ctx)

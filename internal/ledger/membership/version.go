@@ -5,7 +5,6 @@ import (
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -32,17 +31,6 @@ func (manager *Manager) raiseClusterVersion(ctx context.Context, _ sharding.Grou
 			warningTime = time.Now().Add(warningInterval)
 		}
 		_ = transport.Sleep(ctx, retryInterval)
-	}
-}
-
-// assignLedgerID is the work of the catalog's leader until a ledger that an earlier release created has an ID.
-func (manager *Manager) assignLedgerID(ctx context.Context, _ sharding.GroupID, _ uint64) {
-	for manager.Placements.GetPlacement().LedgerId == 0 && transport.Sleep(ctx, retryInterval) == nil {
-		if manager.Placements.GetClusterVersion() >= clusterversion.Third {
-			operation := &statev1.CatalogCommand_AssignLedgerId{AssignLedgerId: uint64(identity.NewLedgerID())}
-			// The next iteration repeats a failed command.
-			_, _ = manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: operation})
-		}
 	}
 }
 

@@ -105,8 +105,14 @@ func ApplyCommand(current *statev1.Placement, command *statev1.CatalogCommand) (
 	case *statev1.CatalogCommand_FinishMove:
 		if group := FindGroup(next, operation.FinishMove.GetGroupId()); group != nil &&
 			group.MoveVersion == operation.FinishMove.GetMoveVersion() {
-			group.Leaving = nil
+			// The planner has left a new group as it is.
+			next.Rebalancing = next.Rebalancing || group.IsNew
+			group.Leaving, group.IsNew = nil, false
 		}
+	case *statev1.CatalogCommand_AddDecisionGroups:
+		err = addDecisionGroups(next, operation.AddDecisionGroups)
+	case *statev1.CatalogCommand_FinishGrowth:
+		next.IsGrowing = next.IsGrowing && int(operation.FinishGrowth) != CountDecisionGroups(next)
 	default:
 		err = apierror.NewDetail(apierror.InvalidArgument, "catalog command %T does not change the placement", operation)
 	}
@@ -201,6 +207,9 @@ func applyPlan(next *statev1.Placement, plan *statev1.ApplyPlan) *pomonav1.Error
 			return apierror.NewDetail(apierror.InvalidArgument, "group %d has %d voters in the plan, expected %d",
 				planned.GroupId, len(planned.Voters), len(group.GetVoters()))
 		}
+		if group.IsNew {
+			return apierror.NewDetail(apierror.InvalidArgument, "group %d is in the plan, and its voters are still creating it", planned.GroupId)
+		}
 		for index, nodeID := range planned.Voters {
 			isNew := !slices.Contains(group.Voters, nodeID)
 			if slices.Contains(planned.Voters[:index], nodeID) || (isNew && FindNode(next.Nodes, nodeID).GetState() != Active) {
@@ -216,6 +225,13 @@ func applyPlan(next *statev1.Placement, plan *statev1.ApplyPlan) *pomonav1.Error
 	}
 	// The replacement of a dead node starts a rebalancing with a plan. Before cluster version 4, every plan came during one.
 	next.Rebalancing = len(plan.GetGroups()) > 0 || slices.ContainsFunc(next.Groups, IsMoving)
+	for _, set := range plan.GetReplicaSets() {
+		if slices.ContainsFunc(set.NodeIds, func(nodeID uint64) bool { return FindNode(next.Nodes, nodeID) == nil }) ||
+			slices.ContainsFunc(set.GroupIds, func(groupID uint32) bool { return FindGroup(next, groupID) == nil }) {
+			return apierror.NewDetail(apierror.InvalidArgument, "a replica set has nodes %v and groups %v, of which one does not exist", set.NodeIds, set.GroupIds)
+		}
+		next.ReplicaSets, next.Rebalancing = plan.ReplicaSets, true
+	}
 	return nil
 }
 

@@ -139,10 +139,9 @@ func (model *model) rebalance() {
 	}
 }
 
-// checkBalanced checks that no group could use its zones more evenly, and that
-// the nodes of a zone have nearly equal replica counts.
-func (model *model) checkBalanced() {
-	replicaCounts := map[uint64]int{}
+// checkZones checks that no group could use its zones more evenly, and returns each node's count of replicas.
+func (model *model) checkZones() (replicaCounts map[uint64]int) {
+	replicaCounts = map[uint64]int{}
 	for _, group := range model.current.Groups {
 		zoneCounts := map[string]int{}
 		for _, nodeID := range group.Voters {
@@ -159,6 +158,12 @@ func (model *model) checkBalanced() {
 			}
 		}
 	}
+	return replicaCounts
+}
+
+// checkBalanced also checks that the nodes of a zone have nearly equal replica counts.
+func (model *model) checkBalanced() {
+	replicaCounts := model.checkZones()
 	for _, node := range model.current.Nodes {
 		if node.State == Removing {
 			model.t.Fatalf("node %d was not removed", node.Id)

@@ -27,20 +27,25 @@ func (load *nodeLoad) add(kind pomonav1.GroupKind, count int) {
 // source to destination, of the sum over all nodes of total² + 2 Σ byKind².
 // The kinds count separately because their loads differ.
 func computeBalanceGain(source, destination *nodeLoad, kind pomonav1.GroupKind) int {
-	return source.total - destination.total - 1 + 2*(source.byKind[kind]-destination.byKind[kind]-1)
+	return source.weigh(kind) - destination.weigh(kind) - 3
 }
 
-// gain ranks a move by three terms, in order: replicas taken off inactive or dead
-// nodes, pairs of the group's replicas that no longer share a zone, and balance.
+// weigh returns the load as a further unit of kind meets it.
+func (load *nodeLoad) weigh(kind pomonav1.GroupKind) int { return load.total + 2*load.byKind[kind] }
+
+// gain ranks a move by four terms, in order: replicas taken off inactive or dead nodes, pairs of the group's
+// replicas that no longer share a zone, replicas that enter the group's replica set, and balance.
 // Each is the decrease of a non-negative sum, and only moves with a positive gain
 // are made, so rebalancing ends.
-type gain [3]int
+type gain [4]int
 
 func (left gain) compare(right gain) int { return slices.Compare(left[:], right[:]) }
 
 type plannedNode struct {
 	*pomonav1.LedgerNode
-	zoneIndex         int
+	zoneIndex int
+	// set is nil if the node is in none.
+	set               *statev1.ReplicaSet
 	replicas, leaders nodeLoad
 	// moveCount is the number of moving groups that are being copied to this node.
 	moveCount int
@@ -56,6 +61,14 @@ func (node *plannedNode) isAvoided(isRequired bool) bool {
 	return node.isDead || node.isUnreachable && (isRequired || node.hasReplica)
 }
 
+// countMembership returns 1 if the node is in set, which may be nil, and otherwise 0.
+func (node *plannedNode) countMembership(set *statev1.ReplicaSet) int {
+	if set != nil && node.set == set {
+		return 1
+	}
+	return 0
+}
+
 // move replaces a group's voter at index by destination.
 type move struct {
 	index       int
@@ -66,6 +79,7 @@ type move struct {
 type planner struct {
 	nodesByID   map[uint64]*plannedNode
 	activeNodes []*plannedNode
+	setsByGroup map[uint32]*statev1.ReplicaSet
 	// zoneCounts is scratch space, which is all zero between calls.
 	zoneCounts []int
 }
@@ -86,7 +100,7 @@ func PlanMoves(current *statev1.Placement, outages Outages) []*statev1.GroupPlac
 }
 
 func newPlanner(current *statev1.Placement, outages Outages) *planner {
-	planner := &planner{nodesByID: map[uint64]*plannedNode{}}
+	planner := &planner{nodesByID: map[uint64]*plannedNode{}, setsByGroup: map[uint32]*statev1.ReplicaSet{}}
 	indexesByZone := map[string]int{}
 	for _, node := range current.Nodes {
 		if _, found := indexesByZone[node.Zone]; !found {
@@ -97,6 +111,14 @@ func newPlanner(current *statev1.Placement, outages Outages) *planner {
 		planner.nodesByID[node.Id] = planned
 		if node.State == Active {
 			planner.activeNodes = append(planner.activeNodes, planned)
+		}
+	}
+	for _, set := range current.ReplicaSets {
+		for _, nodeID := range set.NodeIds {
+			planner.nodesByID[nodeID].set = set
+		}
+		for _, groupID := range set.GroupIds {
+			planner.setsByGroup[groupID] = set
 		}
 	}
 	planner.zoneCounts = make([]int, len(indexesByZone))
@@ -151,6 +173,10 @@ func (planner *planner) planReplicas(groups []*statev1.GroupPlacement) (plan []*
 // findBestMove returns the zero move if none has a positive gain. A group that
 // is moving changes again only if its incoming node is no longer active, or is avoided.
 func (planner *planner) findBestMove(group *statev1.GroupPlacement) move {
+	// Every voter must create a new group with the same membership.
+	if group.IsNew {
+		return move{}
+	}
 	isInactive := func(nodeID uint64) bool { return planner.nodesByID[nodeID].State != Active }
 	// A required move takes a replica off an inactive node.
 	isRequired := slices.ContainsFunc(ListHosts(group), isInactive)
@@ -188,6 +214,7 @@ func (planner *planner) findBestMoveTo(group *statev1.GroupPlacement, isAllowed 
 		planner.zoneCounts[planner.nodesByID[nodeID].zoneIndex]++
 	}
 	defer clear(planner.zoneCounts)
+	set := planner.setsByGroup[group.GroupId]
 	for index, nodeID := range group.Voters {
 		if IsMoving(group) && nodeID != group.Incoming {
 			continue
@@ -198,6 +225,7 @@ func (planner *planner) findBestMoveTo(group *statev1.GroupPlacement, isAllowed 
 			candidate := gain{
 				0,
 				planner.zoneCounts[source.zoneIndex] - planner.zoneCounts[destination.zoneIndex],
+				destination.countMembership(set) - source.countMembership(set),
 				computeBalanceGain(&source.replicas, &destination.replicas, getKind(group)),
 			}
 			// Only the operator may make a group depend more on one zone, since a dead node's zone may return.
@@ -230,7 +258,7 @@ func (planner *planner) makeMove(group *statev1.GroupPlacement, move move) *stat
 
 func (planner *planner) planLeaders(groups []*statev1.GroupPlacement) (plan []*statev1.GroupPlacement) {
 	// Each change interrupts a group briefly, so they wait for the final replicas.
-	if slices.ContainsFunc(groups, IsMoving) {
+	if slices.ContainsFunc(groups, IsMoving) || slices.ContainsFunc(groups, (*statev1.GroupPlacement).GetIsNew) {
 		return nil
 	}
 	for _, group := range groups {

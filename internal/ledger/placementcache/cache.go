@@ -65,14 +65,29 @@ func Open(path string, layout sharding.Layout, configuredNodes []*pomonav1.Ledge
 }
 
 func (cache *Cache) checkLayout(candidate *statev1.Placement) error {
-	if !slices.EqualFunc(
-		candidate.GetGroups(), cache.layout.ListGroups(),
+	if placement.CountDecisionGroups(candidate)%max(cache.layout.DecisionGroupCount, 1) != 0 || !slices.EqualFunc(
+		candidate.GetGroups(), cache.getListedLayout(candidate).ListGroups(),
 		func(group *statev1.GroupPlacement, id sharding.GroupID) bool { return group.GroupId == uint32(id) },
 	) {
 		return fmt.Errorf("the %d groups of placement version %d do not match ledger.shard_count %d and ledger.decision_group_count %d",
 			len(candidate.GetGroups()), candidate.GetVersion(), cache.layout.ShardCount, cache.layout.DecisionGroupCount)
 	}
 	return nil
+}
+
+func (cache *Cache) getListedLayout(current *statev1.Placement) sharding.Layout {
+	return cache.layout.AddGroups(max(0, placement.CountDecisionGroups(current)-cache.layout.DecisionGroupCount))
+}
+
+// GetListedLayout includes the decision groups that are still being created.
+func (cache *Cache) GetListedLayout() sharding.Layout {
+	return cache.getListedLayout(cache.GetPlacement())
+}
+
+// GetLayout has the groups that can own a name. It can lack the latest added ones, whose count is in every result of
+// decision group 0 before they own any.
+func (cache *Cache) GetLayout() sharding.Layout {
+	return cache.layout.AddGroups(int(cache.GetPlacement().Archive.GetAddedGroupCount()))
 }
 
 func (cache *Cache) newSnapshot(next *statev1.Placement) *snapshot {

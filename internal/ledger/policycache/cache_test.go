@@ -19,6 +19,10 @@ func TestPolicyWithoutCeilingLimitsOnlyNewStudies(t *testing.T) {
 	if newShare != 0.25 || existingShare != 0.9 {
 		t.Errorf("a new study may spend %v and an existing one %v, expected 0.25 and 0.9", newShare, existingShare)
 	}
+	// The removal of the directory fails if the write is still in progress.
+	if err := cache.Flush(); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestMergePoliciesKeepsTheLatestCeiling(t *testing.T) {

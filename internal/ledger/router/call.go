@@ -83,6 +83,8 @@ type pendingCall struct {
 	// done is called once, after result is set.
 	done   func()
 	result atomic.Pointer[peerv1.CallResult]
+	// resultTime is valid once result is set.
+	resultTime time.Time
 	// hopCount is positive for a call that another node has sent through this one.
 	hopCount uint32
 
@@ -122,6 +124,7 @@ func (pending *pendingCall) rejectCall(format string, arguments ...any) {
 }
 
 func (pending *pendingCall) setResult(result *peerv1.CallResult) {
+	pending.resultTime = time.Now()
 	pending.result.Store(result)
 	pending.done()
 }

@@ -12,13 +12,16 @@ import (
 // that a node leads. Those cost far more than a small call, so under a steady load such calls start at common ticks.
 
 // pacingInterval is the longest that a paced call waits before it starts.
-const pacingInterval = 5 * time.Millisecond
+const pacingInterval = 10 * time.Millisecond
 
 type pacingKey struct{}
 
 // WithPacing marks small calls that may wait for the next tick of their leader's [Router.GetPacer].
-func WithPacing(ctx context.Context) context.Context {
-	return context.WithValue(ctx, pacingKey{}, true)
+func WithPacing(ctx context.Context) context.Context { return WithPacingHook(ctx, func() {}) }
+
+// WithPacingHook is [WithPacing] for one [Router.RunCalls], which calls afterStart before it waits for its calls.
+func WithPacingHook(ctx context.Context, afterStart func()) context.Context {
+	return context.WithValue(ctx, pacingKey{}, afterStart)
 }
 
 // GetPacer returns the node's pacer, to which the caller reports the arrival of each direct transaction.

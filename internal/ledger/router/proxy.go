@@ -75,7 +75,7 @@ func (group *group) findProxy(ctx context.Context, candidateIDs []uint64) view {
 			var proxied view
 			probe := &peerv1.Call{Kind: peerv1.CallKind_CALL_KIND_PROBE}
 			if result := group.router.callPeer(ctx, nodeID, group.id, probe, 1); result.Error == nil {
-				// A node of version 2 forwards nothing, and names no leader if it leads.
+				// A node that has become the leader answers the probe itself, and names no leader.
 				proxied = view{leaderID: cmp.Or(result.LeaderNodeId, nodeID), proxyID: nodeID}
 			}
 			views <- proxied

@@ -29,6 +29,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
 	"github.com/pomona-consortium/pomona/internal/ledger/placementcache"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -39,9 +40,10 @@ import (
 type Options struct {
 	Host *replication.Host
 	// Archiver runs every call on Host.
-	Archiver   *archiver.Archiver
-	Dialer     *transport.Dialer
-	NodeID     uint64
+	Archiver *archiver.Archiver
+	Dialer   *transport.Dialer
+	NodeID   uint64
+	// Layout is that of the configuration, without the added groups.
 	Layout     sharding.Layout
 	Placements *placementcache.Cache
 	Callers    *callerversion.Gate
@@ -57,7 +59,7 @@ type Router struct {
 	// ctx ends the background work.
 	ctx     context.Context
 	options Options
-	// groups is not modified after New.
+	// groups is not modified after New. It also has every decision group that can be added.
 	groups    map[sharding.GroupID]*group
 	forwarder *forwarder
 
@@ -65,6 +67,7 @@ type Router struct {
 	peers      map[uint64]*Peer
 
 	awaitedNodes awaitedNodeCache
+	owners       *OwnerFinder
 }
 
 // New returns a router that works until ctx ends.
@@ -73,9 +76,10 @@ func New(ctx context.Context, options Options) *Router {
 	router.forwarder = newForwarder(gatedHost{options.Archiver, options.Host}, options.NodeID, options.Layout)
 	router.forwarder.pacer.Interval, router.forwarder.pacer.RunTick = pacingInterval, options.Host.RunInOnePass
 	options.Host.SetDatagramHandler(router.forwarder.handleDatagram)
-	for _, id := range options.Layout.ListGroups() {
+	for _, id := range options.Layout.AddGroups(budget.MaxDecisionGroupCount - options.Layout.DecisionGroupCount).ListGroups() {
 		router.groups[id] = newGroup(router, id)
 	}
+	router.owners = NewOwnerFinder(router.GetLayout, router.queryOwner)
 	return router
 }
 
@@ -83,11 +87,11 @@ func New(ctx context.Context, options Options) *Router {
 // learns of, until the replica stops.
 func (router *Router) FollowLocalReplica(id sharding.GroupID) { router.groups[id].followLocalReplica() }
 
-// GetLayout returns the cluster's shard and decision group counts.
-func (router *Router) GetLayout() sharding.Layout { return router.options.Layout }
+// GetLayout is [placementcache.Cache.GetLayout]. The count of decision groups can rise.
+func (router *Router) GetLayout() sharding.Layout { return router.options.Placements.GetLayout() }
 
 // ListGroups returns every group, in ascending order.
-func (router *Router) ListGroups() []sharding.GroupID { return router.options.Layout.ListGroups() }
+func (router *Router) ListGroups() []sharding.GroupID { return router.GetLayout().ListGroups() }
 
 // IsDown reports whether calls to a group currently fail at once. id need not be valid.
 func (router *Router) IsDown(id sharding.GroupID) bool {
@@ -119,13 +123,16 @@ type Call struct {
 	// Result must be empty. RunCalls decodes the answer into it, and sets Err.
 	Result machineResult
 	Err    error
+	// AnswerTime is set by RunCalls if Err is nil.
+	AnswerTime time.Time
 }
 
 // RunCalls runs calls in parallel, and waits for all of them. Those with a Timeout must have the same one, and
 // must come last.
 func (router *Router) RunCalls(ctx context.Context, calls []Call) {
 	pending, set := make([]pendingCall, len(calls)), newCallSet(len(calls))
-	hasTimeout, isSampled, isPaced, endCall := false, IsSampled(ctx), ctx.Value(pacingKey{}) != nil, set.endCall
+	hasTimeout, isSampled, endCall := false, IsSampled(ctx), set.endCall
+	afterStart, isPaced := ctx.Value(pacingKey{}).(func())
 	for index, call := range calls {
 		if call.Timeout != 0 && !hasTimeout {
 			timeoutCtx, cancel := context.WithTimeout(ctx, call.Timeout)
@@ -136,9 +143,15 @@ func (router *Router) RunCalls(ctx context.Context, calls []Call) {
 		pending[index].call.IsSampled, pending[index].call.IsPaced = isSampled, isPaced
 		pending[index].startCall(call.Request)
 	}
+	if isPaced {
+		afterStart()
+	}
 	// A wait ends only with all calls or with its own context, so the earliest deadline comes first.
 	for index := range slices.Backward(calls) {
 		calls[index].Err = decodeAnswer(calls[index].GroupID, pending[index].waitForAnswer(set), calls[index].Result)
+		if calls[index].Err == nil {
+			calls[index].AnswerTime = pending[index].resultTime
+		}
 		if result, isDecision := calls[index].Result.(*statev1.DecisionResult); isDecision && result.Sealed != nil {
 			query := calls[index].Request.(*statev1.DecisionQuery)
 			calls[index].Err = router.options.Archiver.CompleteQuery(pending[index].ctx, calls[index].GroupID, query, result)

@@ -95,14 +95,14 @@ func (service *Service) queryAccessLog(
 ) (*pomonav1.ListAccessRecordsResponse, error) {
 	switch kind {
 	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
-		if err := checkIndex("group_index", index, service.layout.ShardCount); err != nil {
+		if err := checkIndex("group_index", index, service.shardCount); err != nil {
 			return nil, err
 		}
 		query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_ListAccessRecords{ListAccessRecords: listing}}
 		result, err := service.router.QueryShard(ctx, index, query)
 		return result.AccessRecords, err
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
-		if err := checkIndex("group_index", index, service.layout.DecisionGroupCount); err != nil {
+		if err := service.checkGroupIndex(ctx, "group_index", index); err != nil {
 			return nil, err
 		}
 		query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAccessRecords{ListAccessRecords: listing}}

@@ -24,7 +24,7 @@ import (
 func (service *Service) ListHospitalBudgets(
 	ctx context.Context, request *pomonav1.ListHospitalBudgetsRequest,
 ) (*pomonav1.ListHospitalBudgetsResponse, error) {
-	err := checkIndex("shard", request.Shard, service.layout.ShardCount)
+	err := checkIndex("shard", request.Shard, service.shardCount)
 	if err = cmp.Or(err, acquireResponseBytes(ctx, budgetListBytes)); err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ const parallelKeptReadCount = 32
 func (service *Service) readKeptBalance(ctx context.Context, digest []byte) (*statev1.Balance, error) {
 	for {
 		query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_GetBalance{GetBalance: &statev1.GetBalance{TokenDigest: digest}}}
-		result, err := service.router.QueryShard(ctx, patient.Digest(digest).GetShard(service.layout.ShardCount), query)
+		result, err := service.router.QueryShard(ctx, patient.Digest(digest).GetShard(service.shardCount), query)
 		if err != nil {
 			return nil, err
 		}
@@ -76,7 +76,7 @@ func (service *Service) GetPatientPolicies(
 	ctx context.Context, request *pomonav1.GetPatientPoliciesRequest,
 ) (*pomonav1.GetPatientPoliciesResponse, error) {
 	patients, err := parseSet("patient_set", request.PatientSet)
-	if err = cmp.Or(err, checkIndex("shard", request.Shard, service.layout.ShardCount)); err != nil {
+	if err = cmp.Or(err, checkIndex("shard", request.Shard, service.shardCount)); err != nil {
 		return nil, err
 	}
 	const bytesPerPatient = 5

@@ -52,16 +52,17 @@ type methodClass struct {
 }
 
 var classesByMethod = map[string]methodClass{
-	"GetLayout":     {isExempt: true},
-	"GetStatus":     {isExempt: true},
-	"UpdateNodes":   {isExempt: true},
-	"UpdateArchive": {isExempt: true},
-	"ExcuseNode":    {isExempt: true},
+	"GetLayout":         {isExempt: true},
+	"GetStatus":         {isExempt: true},
+	"AddDecisionGroups": {isExempt: true},
+	"UpdateNodes":       {isExempt: true},
+	"UpdateArchive":     {isExempt: true},
+	"ExcuseNode":        {isExempt: true},
 
-	"ReserveAttempt": {priority: admission.PriorityRound, stage: admission.StageReserve, extraCost: roundCallCost},
-	"StageSum":       {priority: admission.PriorityRound, stage: admission.StageCommit},
-	"CommitAttempt":  {priority: admission.PriorityRound, stage: admission.StageCommit, extraCost: roundCallCost},
-	"ReleaseModel":   {priority: admission.PriorityRound, stage: admission.StageRelease, extraCost: roundCallCost},
+	"ReserveAttempt":  {priority: admission.PriorityRound, stage: admission.StageReserve, extraCost: roundCallCost},
+	"StageRoundValue": {priority: admission.PriorityRound, stage: admission.StageCommit},
+	"CommitAttempt":   {priority: admission.PriorityRound, stage: admission.StageCommit, extraCost: roundCallCost},
+	"ReleaseModel":    {priority: admission.PriorityRound, stage: admission.StageRelease, extraCost: roundCallCost},
 
 	"CommitBudget":    {priority: admission.PriorityFinishing},
 	"ReleaseBudget":   {priority: admission.PriorityFinishing},
@@ -73,6 +74,7 @@ var classesByMethod = map[string]methodClass{
 	"WithdrawPatients": {priority: admission.PriorityFinishing},
 	"MergePatients":    {priority: admission.PriorityFinishing, extraCost: 2 * statementCost},
 
+	"StageInitialWeights":   {priority: admission.PriorityBulk},
 	"EnrollPatients":        {priority: admission.PriorityBulk},
 	"ListPriorSpendReviews": {priority: admission.PriorityBulk, extraCost: scanCost},
 	"ListBudgets":           {priority: admission.PriorityBulk, extraCost: scanCost},
@@ -206,16 +208,19 @@ func (service *Service) admitDecodedCall(ctx context.Context, method string, mes
 		}
 		call.Round = study.describeRound(study.getCurrentSlot())
 		call.Round.Attempt, call.Sender = attempt.GetAttempt(), transport.GetPrincipal(ctx).Name
+		if part, isPart := message.(*pomonav1.StageRoundValueRequest); isPart && part.IsModel {
+			call.Stage = admission.StageRelease
+		}
 	}
 	return call.Cost, state.admitCall(ctx, service.admission, call)
 }
 
-// findTransactionGroup returns zero unless message is a call for direct transactions. The client library batches the calls
-// of each group separately, so a batch counts for the group of its first call.
+// findTransactionGroup returns zero unless message is a call for direct transactions. The client library mixes groups
+// in a batch only at their leader, and while none is slow. So a batch counts for the group of its first call.
 func (service *Service) findTransactionGroup(message any) sharding.GroupID {
 	switch message.(type) {
 	case interface{ GetKey() string }, *pomonav1.BatchTransactionsRequest:
-		return service.layout.FindGroup(message)
+		return service.getLayout().FindGroup(message)
 	default:
 		return 0
 	}

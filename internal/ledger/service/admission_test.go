@@ -28,7 +28,7 @@ func TestCostCountsThePatientsOfAShortSet(t *testing.T) {
 	reserve := &pomonav1.ReserveBudgetRequest{Patients: selection}
 	calls := []*pomonav1.TransactionCall{{Kind: &pomonav1.TransactionCall_Reserve{Reserve: reserve}}}
 	for _, request := range []any{reserve, &pomonav1.BatchTransactionsRequest{Calls: calls}} {
-		service := &Service{admission: admission.NewController()}
+		service := &Service{admission: admission.NewController(), getLayout: getSingleGroupLayout}
 		ctx := context.WithValue(t.Context(), admissionStateKey{}, &admissionState{bodyBytes: -1})
 		if cost, err := service.admitDecodedCall(ctx, "ReserveBudget", request); cost < patientCount/patientsPerCost {
 			t.Errorf("%T costs %v with error %v, expected at least %d", request, cost, err, patientCount/patientsPerCost)
@@ -38,7 +38,7 @@ func TestCostCountsThePatientsOfAShortSet(t *testing.T) {
 
 func TestLargeCallIsRefusedBeforeItsBodyIsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service, finished := &Service{admission: admission.NewController()}, make(chan struct{})
+		service, finished := &Service{admission: admission.NewController(), getLayout: getSingleGroupLayout}, make(chan struct{})
 		defer close(finished)
 		handler := service.admitBeforeReading(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-finished }))
 		sendCall := func() int {
@@ -58,7 +58,7 @@ func TestLargeCallIsRefusedBeforeItsBodyIsRead(t *testing.T) {
 }
 
 func TestRoundCallLeavesItsPoolBeforeItsResponseIsWritten(t *testing.T) {
-	service := &Service{admission: admission.NewController(), layout: sharding.Layout{ShardCount: 1, DecisionGroupCount: 1}}
+	service := &Service{admission: admission.NewController(), getLayout: getSingleGroupLayout}
 	service.definitionsByStudy.Store("study", &studyDefinition{Spec: &studyspec.Spec{}})
 	state := &admissionState{}
 	var wasAdmitted bool
@@ -77,4 +77,8 @@ type reserveAttemptRequest struct{ connect.AnyRequest }
 
 func (reserveAttemptRequest) Spec() connect.Spec {
 	return connect.Spec{Procedure: pomonav1connect.LedgerServiceReserveAttemptProcedure}
+}
+
+func getSingleGroupLayout() sharding.Layout {
+	return sharding.Layout{ShardCount: 1, DecisionGroupCount: 1}
 }

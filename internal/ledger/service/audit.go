@@ -17,7 +17,7 @@ import (
 func (service *Service) ListAuditRecords(
 	ctx context.Context, request *pomonav1.ListAuditRecordsRequest,
 ) (*pomonav1.ListAuditRecordsResponse, error) {
-	if err := checkIndex("decision_group", request.DecisionGroup, service.layout.DecisionGroupCount); err != nil {
+	if err := service.checkGroupIndex(ctx, "decision_group", request.DecisionGroup); err != nil {
 		return nil, err
 	}
 	group := sharding.MakeDecisionGroupID(request.DecisionGroup)
@@ -35,7 +35,7 @@ func (service *Service) ListAuditRecords(
 		return nil, err
 	}
 	head := result.AuditRecords.Head
-	head.DecisionGroupCount = uint32(service.layout.DecisionGroupCount)
+	head.DecisionGroupCount = max(uint32(service.getLayout().DecisionGroupCount), result.DecisionGroupCount)
 	head.Attestation = audit.Attest(head, service.identity.GetCredential(), time.Now())
 	return result.AuditRecords, acquireResponseBytes(ctx, proto.Size(result))
 }

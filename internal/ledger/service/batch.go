@@ -13,7 +13,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/batching"
-	"github.com/pomona-consortium/pomona/internal/ops/memory"
 )
 
 // After its first success, a batch with allow_unfinished waits for the others as long again, and at least
@@ -69,8 +68,7 @@ func (service *Service) BatchTransactions(
 	var finishedCount atomic.Int32
 	allFinished, setCosts := make(chan struct{}), semaphore.NewWeighted(maxRunningSetCost)
 	for index, call := range request.Calls {
-		go func() {
-			memory.GrowStack()
+		service.batchGoroutines.StartTask(func() {
 			result, err := runWithinSetCost(ctx, setCosts, call, service.runTransactionCall)
 			if err != nil {
 				result = &pomonav1.TransactionResult{Kind: &pomonav1.TransactionResult_Error{Error: apierror.ConvertToDetail(err)}}
@@ -81,7 +79,7 @@ func (service *Service) BatchTransactions(
 			} else if err == nil && request.AllowUnfinished {
 				startStragglerTimer()
 			}
-		}()
+		})
 	}
 	select {
 	case <-allFinished:

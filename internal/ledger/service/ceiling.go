@@ -12,9 +12,9 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
@@ -91,7 +91,7 @@ func (service *Service) publishPolicies(ctx context.Context) error {
 // them from the first group that it uses, even while the catalog is down.
 func (service *Service) fenceEarlierCeilings(ctx context.Context) error {
 	policies := service.policies.GetPolicies()
-	required := &statev1.RequirePolicies{Version: service.getPolicyVersion(policies), Policies: policies}
+	required := &statev1.RequirePolicies{Version: policycache.ComputeVersion(policies), Policies: policies}
 	if required.Version == 0 {
 		return nil
 	}
@@ -99,25 +99,27 @@ func (service *Service) fenceEarlierCeilings(ctx context.Context) error {
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RequirePolicies{RequirePolicies: required}})
 }
 
-// getPolicyVersion returns zero before cluster version 3, whose commands have no policy_version.
-func (service *Service) getPolicyVersion(policies []*pomonav1.Policy) uint64 {
-	if service.members.Placements.GetClusterVersion() < clusterversion.Third {
-		return 0
+// retryWithStudyPolicies is [retryWithGroupPolicies] for the decision group of a study.
+func retryWithStudyPolicies[Response any](ctx context.Context, service *Service, name string, call func() (Response, error)) (Response, error) {
+	group, err := service.router.FindStudyGroup(ctx, name)
+	if err != nil {
+		return *new(Response), err
 	}
-	return policycache.ComputeVersion(policies)
+	return retryWithGroupPolicies(ctx, service, group, call)
 }
 
-// retryWithGroupPolicies repeats call, with the policies of the decision group of name, if that group has rejected the node's.
-func retryWithGroupPolicies[Response any](ctx context.Context, service *Service, name string, call func() (Response, error)) (Response, error) {
+// retryWithGroupPolicies repeats call, with the policies of group, if that has rejected the node's.
+func retryWithGroupPolicies[Response any](
+	ctx context.Context, service *Service, group sharding.GroupID, call func() (Response, error),
+) (Response, error) {
 	response, err := call()
 	// The node's own refusal reaches no group, and may be from a ceiling that has since been raised.
-	mayBeOutdated := apierror.GetReason(err) == apierror.InvalidArgument && strings.Contains(err.Error(), ceilingRefusalPrefix) &&
-		service.members.Placements.GetClusterVersion() >= clusterversion.Third
+	mayBeOutdated := apierror.GetReason(err) == apierror.InvalidArgument && strings.Contains(err.Error(), ceilingRefusalPrefix)
 	if !decision.IsOutdatedPolicies(err) && !mayBeOutdated {
 		return response, err
 	}
 	listing := &statev1.DecisionQuery_ListRequiredPolicies{ListRequiredPolicies: &pomonav1.ListPoliciesRequest{}}
-	result, err := service.router.QueryDecisions(ctx, service.layout.GetDecisionGroup(name), &statev1.DecisionQuery{Operation: listing})
+	result, err := service.router.QueryDecisions(ctx, group, &statev1.DecisionQuery{Operation: listing})
 	if err != nil {
 		return response, err
 	}
@@ -150,7 +152,7 @@ func (service *Service) setCeilingShares(
 	for _, policy := range policies {
 		create.CeilingShares = append(create.CeilingShares, policy.MaxAllowanceShare)
 	}
-	create.PolicyVersion = service.getPolicyVersion(policies)
+	create.PolicyVersion = policycache.ComputeVersion(policies)
 	return policies, err
 }
 

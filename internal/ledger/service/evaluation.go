@@ -8,10 +8,11 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/study/noisedsum"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
-// This file has what the ledger does differently for an evaluation round: its cost, and its results.
+// This file has what the ledger does differently for an evaluation or a statistics round: its cost, and its results.
 
 // roundCosts are what one round reserves, by policy ID. evaluationUnits is nil if every round costs trainingUnits.
 type roundCosts struct{ trainingUnits, evaluationUnits []uint64 }
@@ -50,10 +51,10 @@ func (costs roundCosts) checkCeilings(spec *studyspec.Spec, policies []*pomonav1
 // boundEvaluationReportBytes allows 4 bytes for each coordinate of the sum and 8 for each bin's edge, and 1 KiB for each
 // group's names and figures.
 func (definition *studyDefinition) boundEvaluationReportBytes() int {
-	if !evaluation.HasOwnSum(definition.StudySpec) {
+	if !evaluation.HasOwnSum(definition.StudySpec) && !definition.IsStatistics() {
 		return 0
 	}
-	return 8*definition.GetEvaluationMechanism().ParameterCount + (1+evaluation.MaxGroupCount)<<10
+	return 8*definition.GetEvaluationMechanism().ParameterCount + (1+noisedsum.MaxGroupCount)<<10
 }
 
 // encodeEvaluationReport checks that a release has the results of its kind of round. It returns nil if that has no report.
@@ -66,8 +67,14 @@ func (definition *studyDefinition) encodeEvaluationReport(request *pomonav1.Rele
 			round, definition.GetEvaluation().GetInterval(),
 		)
 	}
-	hasReport := isEvaluation && evaluation.HasOwnSum(definition.StudySpec)
-	if hasReport != (request.Evaluation.GetFigures() != nil) || hasReport != (request.EvaluationReport != nil) {
+	hasFigures := isEvaluation && evaluation.HasOwnSum(definition.StudySpec)
+	hasReport := hasFigures || definition.IsStatistics()
+	if definition.IsStatistics() {
+		if err := definition.StatisticsLayout.CheckSum(request.EvaluationReport.GetStatisticsSum()); err != nil {
+			return nil, asInvalidArgument(err)
+		}
+	}
+	if hasFigures != (request.Evaluation.GetFigures() != nil) || hasReport != (request.EvaluationReport != nil) {
 		return nil, apierror.New(apierror.InvalidArgument,
 			"evaluation.figures and evaluation_report must be set exactly for an evaluation round of format_version %d",
 			evaluation.FormatVersion)

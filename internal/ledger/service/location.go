@@ -29,7 +29,8 @@ func (service *Service) LocateStudies(
 	}
 	indexesByGroup := map[sharding.GroupID][]int{}
 	for index, name := range request.Studies {
-		group := service.layout.GetDecisionGroup(name)
+		// Under the latest layout, the names of a batch share their first group, and every later one that they can need.
+		group := service.getLayout().HashName(name)
 		indexesByGroup[group] = append(indexesByGroup[group], index)
 	}
 	locations := make([]*pomonav1.StudyLocation, len(request.Studies))

@@ -3,9 +3,6 @@ package service
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
-
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -64,7 +61,7 @@ func (service *Service) checkTrusteeRemovals(ctx context.Context, current, next 
 	}
 	for _, study := range pendingStudies {
 		query := &statev1.GetCommittedRound{Request: &pomonav1.GetCommittedRoundRequest{Study: study.Name, Round: study.CurrentRound}}
-		result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), service.layout.GetDecisionGroup(study.Name),
+		result, err := service.router.QueryStudyGroup(router.WithLargeResult(ctx), study.Name,
 			&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetCommittedRound{GetCommittedRound: query}})
 		if apierror.GetReason(err) == apierror.Stale {
 			// The round has been released since the studies were listed.
@@ -94,17 +91,6 @@ func (service *Service) fenceEarlierCommittees(ctx context.Context, current *ide
 	return service.proposeToDecisionGroups(ctx, &statev1.DecisionCommand{
 		Operation: &statev1.DecisionCommand_RequireManifest{RequireManifest: &statev1.RequireManifest{Sequence: sequence}},
 	})
-}
-
-func (service *Service) proposeToDecisionGroups(ctx context.Context, command *statev1.DecisionCommand) error {
-	proposals, ctx := errgroup.WithContext(ctx)
-	for index := range uint32(service.layout.DecisionGroupCount) {
-		proposals.Go(func() error {
-			_, err := service.router.ProposeDecision(ctx, sharding.MakeDecisionGroupID(index), proto.CloneOf(command))
-			return err
-		})
-	}
-	return proposals.Wait()
 }
 
 // checkSigners refuses a commit that an earlier committee signed, and returns the manifest_sequence of its RoundCommit.

@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"io"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // GetModel implements LedgerService.
@@ -48,6 +51,13 @@ func (service *Service) GetModel(
 		return nil, err
 	}
 	response := result.Model
+	if response.Model.GetEvaluation() != nil && !request.IncludeEvaluationReport && request.OffsetBytes == 0 && !hasRole(ctx, aggregator) {
+		// The metadata has a result. A list of the versions waits until that is archived, and this query does not, since rounds use it.
+		listing := &statev1.DecisionQuery_ListModels{ListModels: &pomonav1.ListModelsRequest{Study: request.Study}}
+		if _, err := service.router.QueryDecisions(ctx, study.group, &statev1.DecisionQuery{Operation: listing}); err != nil {
+			return nil, err
+		}
+	}
 	study.redactModel(ctx, response.Model)
 	if err := study.acquireModelBytes(ctx, request, response.Model); err != nil {
 		return nil, err
@@ -85,28 +95,45 @@ func (service *Service) readExactState(ctx context.Context, study *studyDefiniti
 	return model.ExpandState(state, study.ParameterCount)
 }
 
+func (service *Service) checkInitialWeights(ctx context.Context, spec *studyspec.Spec, weights requestValue) error {
+	if err := weights.checkPrefix(); err != nil {
+		return err
+	}
+	group, err := service.router.FindStudyGroup(ctx, spec.GetName())
+	if err != nil {
+		return err
+	}
+	return service.scanValue(ctx, group, weights, func(file io.Reader) error {
+		return spec.CheckInitialWeights(file, weights.getSize())
+	})
+}
+
 // checkReleasedWeights returns the hash of the version's file.
 //
 // With a step, that is the aggregator's statement: to verify it, the node would read and hash the whole model in every round.
 // The aggregator computes the file with the code that every reader uses, and the readers verify the hash.
-func (definition *studyDefinition) checkReleasedWeights(request *pomonav1.ReleaseModelRequest) ([]byte, error) {
-	if len(request.Step) == 0 {
-		if _, err := definition.ViewWeights(request.Weights); err != nil {
-			return nil, apierror.New(apierror.InvalidArgument, "weights: %v", err)
-		}
-		hash := sha256.Sum256(request.Weights)
-		return hash[:], checkLength("base_sha256", len(request.BaseSha256), 0, 0)
+func (service *Service) checkReleasedWeights(
+	ctx context.Context, study *studyDefinition, request *pomonav1.ReleaseModelRequest, weights, step requestValue,
+) (hash []byte, err error) {
+	if step.getSize() == 0 {
+		err := service.scanValue(ctx, study.group, weights, func(file io.Reader) (err error) {
+			hash, err = study.ScanWeights(file, weights.getSize())
+			return err
+		})
+		return hash, cmp.Or(err, checkLength("base_sha256", len(request.BaseSha256), 0, 0))
 	}
-	table, err := model.ParseStepTable(request.Step, len(request.Step), model.MaxEncodedSize)
-	if err != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "step: %v", err)
+	var valueCount int
+	if err := service.scanValue(ctx, study.group, step, func(reader io.Reader) (err error) {
+		valueCount, err = model.CountStepValues(reader, step.getSize())
+		return err
+	}); err != nil {
+		return nil, err
 	}
-	if table.GetValueCount() != definition.ParameterCount {
-		return nil, apierror.New(apierror.InvalidArgument, "step has %d values, expected parameter_count %d",
-			table.GetValueCount(), definition.ParameterCount)
+	if valueCount != study.ParameterCount {
+		return nil, apierror.New(apierror.InvalidArgument, "step has %d values, expected parameter_count %d", valueCount, study.ParameterCount)
 	}
 	return request.WeightsSha256, cmp.Or(
-		checkLength("weights", len(request.Weights), 0, 0),
+		checkLength("weights", weights.getSize(), 0, 0),
 		checkLength("weights_sha256", len(request.WeightsSha256), sha256.Size, sha256.Size),
 		checkLength("base_sha256", len(request.BaseSha256), sha256.Size, sha256.Size),
 	)
@@ -157,6 +184,10 @@ func (service *Service) readRange(
 	}
 	if request.GetMaxBytes() != 0 {
 		end = start + min(request.MaxBytes, end-start)
+	}
+	if request != nil && end-start > transport.MaxMessageBytes {
+		return nil, apierror.New(apierror.InvalidArgument, "the selected range has %d bytes, expected at most %d: set max_bytes and offset_bytes",
+			end-start, transport.MaxMessageBytes)
 	}
 	if blob == nil {
 		return value[start:end], nil

@@ -5,6 +5,8 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"google.golang.org/protobuf/proto"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
@@ -12,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/patient/enrollment"
 )
 
 // MaxTokenCount bounds the tokens of one request.
@@ -152,7 +155,7 @@ func (service *Service) GetBudget(ctx context.Context, request *pomonav1.GetBudg
 // ListBudgets implements LedgerService.
 func (service *Service) ListBudgets(ctx context.Context, request *pomonav1.ListBudgetsRequest) (*pomonav1.ListBudgetsResponse, error) {
 	if err := cmp.Or(
-		checkIndex("shard", request.Shard, service.layout.ShardCount),
+		checkIndex("shard", request.Shard, service.shardCount),
 		acquireResponseBytes(ctx, budgetListBytes),
 	); err != nil {
 		return nil, err
@@ -171,7 +174,7 @@ func (service *Service) GetAllowanceHistogram(
 	request *pomonav1.GetAllowanceHistogramRequest,
 ) (*pomonav1.GetAllowanceHistogramResponse, error) {
 	if err := cmp.Or(
-		checkIndex("shard", request.Shard, service.layout.ShardCount),
+		checkIndex("shard", request.Shard, service.shardCount),
 		checkLength("threshold_units", len(request.ThresholdUnits), 0, budget.MaxPolicyCount),
 	); err != nil {
 		return nil, err
@@ -189,9 +192,12 @@ func (service *Service) GetEnrollment(
 	ctx context.Context,
 	request *pomonav1.GetEnrollmentRequest,
 ) (*pomonav1.GetEnrollmentResponse, error) {
-	if err := cmp.Or(checkIndex("shard", request.Shard, service.layout.ShardCount), service.checkHospital(request.Hospital)); err != nil {
+	if err := cmp.Or(
+		checkIndex("shard", request.Shard, service.shardCount), service.checkHospital(request.Hospital),
+		checkLength("further_hospitals", len(request.FurtherHospitals), 0, enrollment.MaxFurtherHospitalCount),
+	); err != nil {
 		return nil, err
 	}
 	response, err := service.coordinator.GetEnrollment(ctx, request)
-	return response, cmp.Or(err, acquireResponseBytes(ctx, len(response.GetPatientSet())))
+	return response, cmp.Or(err, acquireResponseBytes(ctx, proto.Size(response)))
 }

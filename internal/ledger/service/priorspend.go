@@ -48,7 +48,7 @@ func (service *Service) parsePatientReference(reference *pomonav1.PatientReferen
 		digest := token.GetDigest()
 		return &statev1.ShardPatient{TokenDigest: digest[:]}, err
 	case *pomonav1.PatientReference_PatientIndex:
-		if int(patient.GetShard(form.PatientIndex)) >= service.layout.ShardCount {
+		if int(patient.GetShard(form.PatientIndex)) >= service.shardCount {
 			return nil, apierror.New(apierror.UnknownPatient, "patient_index %d names no enrolled patient", form.PatientIndex)
 		}
 		return &statev1.ShardPatient{PatientIndex: form.PatientIndex}, nil
@@ -93,7 +93,7 @@ func (service *Service) CorrectPriorSpend(
 func (service *Service) ListPriorSpendReviews(
 	ctx context.Context, request *pomonav1.ListPriorSpendReviewsRequest,
 ) (*pomonav1.ListPriorSpendReviewsResponse, error) {
-	if err := cmp.Or(checkIndex("shard", request.Shard, service.layout.ShardCount), service.checkEntryVersion()); err != nil {
+	if err := cmp.Or(checkIndex("shard", request.Shard, service.shardCount), service.checkEntryVersion()); err != nil {
 		return nil, err
 	}
 	query := &statev1.ShardQuery{Operation: &statev1.ShardQuery_ListPriorSpendReviews{ListPriorSpendReviews: request}}

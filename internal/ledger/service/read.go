@@ -12,7 +12,6 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/ops/memory"
 )
 
 var rolesByProcedure = GetPermissions()
@@ -43,9 +42,10 @@ func (service *Service) BatchReads(ctx context.Context, request *pomonav1.BatchR
 	ctx = context.WithValue(ctx, batchResponseBytesKey{}, new(atomic.Int64))
 	results := make([]*pomonav1.ReadResult, len(request.Calls))
 	var running sync.WaitGroup
+	running.Add(len(request.Calls))
 	for index, call := range request.Calls {
-		running.Go(func() {
-			memory.GrowStack()
+		service.batchGoroutines.StartTask(func() {
+			defer running.Done()
 			var err error
 			if results[index], err = service.runReadCall(ctx, call); err != nil {
 				results[index] = &pomonav1.ReadResult{Kind: &pomonav1.ReadResult_Error{Error: apierror.ConvertToDetail(err)}}

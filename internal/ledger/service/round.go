@@ -17,7 +17,8 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
-	"github.com/pomona-consortium/pomona/internal/ledger/router"
+	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -56,9 +57,7 @@ func (definition *studyDefinition) getShardTimeout() time.Duration {
 
 // RenewLease implements LedgerService.
 func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewLeaseRequest) (*pomonav1.RenewLeaseResponse, error) {
-	if err := cmp.Or(checkIndex(
-		"decision_group", request.DecisionGroup, service.layout.DecisionGroupCount,
-	), checkLength("address", len(request.Address), 0, maxAddressLength)); err != nil {
+	if err := cmp.Or(service.checkGroupIndex(ctx, "decision_group", request.DecisionGroup), checkLength("address", len(request.Address), 0, maxAddressLength)); err != nil {
 		return nil, err
 	}
 	if _, isDefined := pomonav1.LeaseMode_name[int32(request.Mode)]; !isDefined {
@@ -90,7 +89,7 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 		renewal.LacksEvaluationSum, renewal.Request.ListsPeers = isThirdVersionCaller(ctx), !isThirdVersionCaller(ctx)
 		renewal.Request.StoppedIncarnations, renewal.Request.AwaitsClient = request.StoppedIncarnations, request.AwaitsClient
 	}
-	result, err := service.router.ProposeDecision(ctx, service.layout.FindGroup(request),
+	result, err := service.router.ProposeDecision(ctx, sharding.MakeDecisionGroupID(request.DecisionGroup),
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}})
 	return &pomonav1.RenewLeaseResponse{
 		Studies: result.Studies, Load: result.LeaseLoad, Declined: result.LeaseDeclined,
@@ -100,7 +99,7 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 
 // OpenAttempt implements LedgerService.
 func (service *Service) OpenAttempt(ctx context.Context, request *pomonav1.OpenAttemptRequest) (*pomonav1.OpenAttemptResponse, error) {
-	return retryWithGroupPolicies(ctx, service, request.Study, func() (*pomonav1.OpenAttemptResponse, error) {
+	return retryWithStudyPolicies(ctx, service, request.Study, func() (*pomonav1.OpenAttemptResponse, error) {
 		return service.openAttempt(ctx, request)
 	})
 }
@@ -128,14 +127,14 @@ func (service *Service) openAttempt(ctx context.Context, request *pomonav1.OpenA
 		CostUnits:           costs.trainingUnits,
 		EvaluationCostUnits: costs.evaluationUnits,
 		SpendLimitUnits:     study.computeSpendLimits(policies),
-		PolicyVersion:       service.getPolicyVersion(policies),
+		PolicyVersion:       policycache.ComputeVersion(policies),
 		TimeoutMs:           uint64(study.getAttemptTimeout().Milliseconds()),
 		Epoch:               uint64(identity.GetEpoch(now)),
 		WallTimeUnixMs:      now.UnixMilli(),
 		CountsExhausted:     service.members.Placements.GetClusterVersion() >= clusterversion.Fourth,
 	}
 	// A shard that is down now may be back when joining closes.
-	for shard := range uint32(service.layout.ShardCount) {
+	for shard := range uint32(service.shardCount) {
 		open.Shards = append(open.Shards, shard)
 	}
 	result, err := service.openOrShedAttempt(ctx, study, open)
@@ -163,7 +162,7 @@ func (service *Service) ReserveAttempt(
 	if cohort.Exhausted, err = parseSet("exhausted_patient_set", request.ExhaustedPatientSet); err != nil {
 		return nil, err
 	}
-	opened, err := service.getOutcome(ctx, study.group, decision.MakeAttemptSubject(request.Attempt))
+	opened, err := service.readOpenAttempt(ctx, study.group, request.Attempt)
 	if err != nil {
 		return nil, err
 	}
@@ -229,7 +228,7 @@ func (service *Service) CommitAttempt(
 	staging.Kind = service.getBlobKind(statev1.BlobKind_BLOB_KIND_SEALED_SUM)
 	round := &statev1.RoundCommit{
 		Certificate:       request.Certificate,
-		MaskedSum:         addMaskedSum(&staging, request),
+		MaskedSum:         getMaskedSum(request).addToStaging(ctx, &staging),
 		UnmaskingRecord:   staging.AddBlob(request.SealedSum.UnmaskingRecord),
 		RosterClientCount: request.RosterClientCount,
 		SurvivorCount:     uint32(len(request.Survivors)),
@@ -243,7 +242,7 @@ func (service *Service) CommitAttempt(
 	round.Survivors = staging.AddBlob([]byte(strings.Join(request.Survivors, "\n")))
 	commit := &statev1.Commit{Subject: decision.MakeAttemptSubject(request.Attempt), RequestDigest: staging.RequestDigest, Round: round}
 	commit.CheckedSets = checkedSets
-	outcome, err := service.proposeCommit(ctx, request.Attempt.GetStudy(), &staging, commit, request.Mechanism, request.UnchargedPatientSet)
+	outcome, err := service.proposeCommit(ctx, study.group, &staging, commit, request.Mechanism, request.UnchargedPatientSet)
 	return &pomonav1.CommitAttemptResponse{Outcome: outcome}, err
 }
 
@@ -282,16 +281,15 @@ func hashRoundRequest(request proto.Message, vectors ...*[]byte) []byte {
 	return hashRequest(request)
 }
 
+func getMaskedSum(request *pomonav1.CommitAttemptRequest) requestValue {
+	return requestValue{"sealed_sum.masked_sum", request.StagedSum, request.SealedSum.GetMaskedSum()}
+}
+
 // validateRoundCommit refuses a commit that no aggregator could finish, because
 // a commit is never refunded.
 func validateRoundCommit(study *studyDefinition, request *pomonav1.CommitAttemptRequest) error {
-	suffixBytes := len(request.SealedSum.GetMaskedSum())
-	if staged := request.StagedSum; staged != nil {
-		if err := cmp.Or(checkPrefixSize(staged.SizeBytes), checkLength("sealed_sum.masked_sum", suffixBytes, 1, decision.MaxBlobSize)); err != nil {
-			return err
-		}
-	}
-	if err := study.checkSumSize(request.Attempt.GetRound(), request.StagedSum.GetSizeBytes()+uint64(suffixBytes)); err != nil {
+	sum := getMaskedSum(request)
+	if err := cmp.Or(sum.checkPrefix(), study.checkSumSize(request.Attempt.GetRound(), uint64(sum.getSize()))); err != nil {
 		return err
 	}
 	for position, survivor := range request.Survivors {
@@ -321,6 +319,15 @@ func (study *studyDefinition) checkSumSize(round, sizeBytes uint64) error {
 	return nil
 }
 
+// selectSumRangeBytes keeps the first range, which shares its message with the trustees' packages, to one byte: the commit may
+// have had as little of the sum.
+func selectSumRangeBytes(request *pomonav1.GetCommittedRoundRequest) uint64 {
+	if request.SumOffsetBytes == 0 {
+		return 1
+	}
+	return 4*decision.ChunkSize - request.SumOffsetBytes%decision.ChunkSize
+}
+
 // GetCommittedRound implements LedgerService.
 func (service *Service) GetCommittedRound(
 	ctx context.Context, request *pomonav1.GetCommittedRoundRequest,
@@ -330,21 +337,35 @@ func (service *Service) GetCommittedRound(
 		return nil, err
 	}
 	query := &statev1.GetCommittedRound{Request: request}
+	// Version 3 knows no ranges, and has no study whose sum needs them.
+	rangeBytes := uint64(decision.MaxBlobSize)
+	if !isThirdVersionCaller(ctx) && service.members.Placements.GetClusterVersion() >= clusterversion.Fourth {
+		rangeBytes = selectSumRangeBytes(request)
+	}
 	if hasRole(ctx, trustee) {
 		query.Trustee = transport.GetPrincipal(ctx).Name
-	} else if err := acquireResponseBytes(ctx, study.countWeightBytes()); err != nil {
+	} else if err := acquireResponseBytes(ctx, min(study.countWeightBytes(), int(rangeBytes))); err != nil {
 		return nil, err
 	}
-	result, err := service.router.QueryDecisions(router.WithLargeResult(ctx), study.group,
-		&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetCommittedRound{GetCommittedRound: query}})
+	result, err := service.readCommittedRound(ctx, study.group, query)
 	committed := result.CommittedRound
 	if err != nil || query.Trustee != "" {
 		return committed, err
 	}
 	if blob := result.MaskedSum; blob != nil {
-		committed.SealedSum.MaskedSum, err = service.coordinator.ReadBlob(ctx, study.group, blob, nil, 0, blob.SizeBytes)
-		if err != nil {
+		start := request.SumOffsetBytes
+		if start >= blob.SizeBytes {
+			return nil, apierror.New(apierror.InvalidArgument, "sum_offset_bytes is %d, expected less than %d", start, blob.SizeBytes)
+		}
+		end := min(start+rangeBytes, blob.SizeBytes)
+		if committed.SealedSum.MaskedSum, err = service.coordinator.ReadBlob(ctx, study.group, blob, nil, start, end); err != nil {
 			return nil, err
+		}
+		if end-start < blob.SizeBytes {
+			committed.SumSizeBytes = blob.SizeBytes
+		}
+		if start > 0 {
+			return committed, nil
 		}
 	}
 	// An aggregator of version 3 reads only whole words.
@@ -367,7 +388,12 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	if err := checkExplanation(request.RejectionReason, request.RejectionDetail); err != nil {
 		return nil, err
 	}
-	weightsHash, err := study.checkReleasedWeights(request)
+	weights, step := requestValue{"weights", request.StagedWeights, request.Weights}, requestValue{"step", request.StagedStep, request.Step}
+	state := requestValue{"optimizer_state", request.StagedOptimizerState, request.OptimizerState}
+	if err := cmp.Or(weights.checkPrefix(), step.checkPrefix(), state.checkPrefix()); err != nil {
+		return nil, err
+	}
+	weightsHash, err := service.checkReleasedWeights(ctx, study, request, weights, step)
 	if err != nil {
 		return nil, err
 	}
@@ -381,9 +407,9 @@ func (service *Service) ReleaseModel(ctx context.Context, request *pomonav1.Rele
 	release := &statev1.ReleaseModel{
 		Attempt: request.Attempt,
 		// The first value must not expire while the second is staged, so the second is no longer than the commit's sum.
-		OptimizerState: staging.AddBlob(request.OptimizerState),
-		Weights:        staging.AddBlob(request.Weights),
-		Step:           staging.AddBlob(request.Step),
+		OptimizerState: state.addToStaging(ctx, &staging),
+		Weights:        weights.addToStaging(ctx, &staging),
+		Step:           step.addToStaging(ctx, &staging),
 		BaseSha256:     request.BaseSha256,
 		WeightsSha256:  weightsHash,
 		SumSha256:      request.SumSha256,

@@ -9,7 +9,7 @@ import (
 
 // ensureSaltKey returns once group has the key from which it salts its audit
 // records. A state machine cannot draw random bytes, so each node proposes a key
-// before its first transaction on the group, and the group keeps the first.
+// before its first record in the group, and the group keeps the first. Only auditors read a record that precedes the key.
 func (service *Service) ensureSaltKey(ctx context.Context, group sharding.GroupID) error {
 	hasKey := &service.hasSaltKey[group.GetIndex()]
 	if hasKey.Load() {

@@ -6,6 +6,7 @@ package service
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"path"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/admission"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
@@ -29,6 +31,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/memory"
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 )
 
@@ -36,25 +39,24 @@ import (
 // for which a decision group keeps a staged value.
 const callTimeout = 25 * time.Second
 
-// archiveUpdateTimeout covers a location's removal, which reads the whole history, and starts again at each retry.
-const archiveUpdateTimeout = 30 * time.Minute
-
 // getCallTimeout lets a release finish wherever its commit did, although it stages up to three times the bytes.
 func getCallTimeout(procedure string) time.Duration {
 	switch procedure {
 	case pomonav1connect.LedgerServiceReleaseModelProcedure:
 		return 4 * callTimeout
 	case pomonav1connect.LedgerServiceUpdateArchiveProcedure:
-		return archiveUpdateTimeout
+		return archive.UpdateTimeout
 	}
 	return callTimeout
 }
 
 // Service implements [pomonav1connect.LedgerServiceHandler].
 type Service struct {
-	identity    *identity.Identity
-	router      *router.Router
-	layout      sharding.Layout
+	identity   *identity.Identity
+	router     *router.Router
+	shardCount int
+	// getLayout is [router.Router.GetLayout].
+	getLayout   func() sharding.Layout
 	policies    *policycache.Cache
 	members     *membership.Manager
 	manifests   *manifestexchange.Exchange
@@ -69,6 +71,8 @@ type Service struct {
 	hasSaltKey   [budget.MaxDecisionGroupCount]atomic.Bool
 	probeClients *probeClients
 	readiness    readinessCache
+	// batchGoroutines runs the calls of batches.
+	batchGoroutines memory.GoroutinePool
 }
 
 // NewHandler returns the service and its path. The server must enforce
@@ -81,7 +85,8 @@ func NewHandler(
 	service := &Service{
 		identity:    nodeIdentity,
 		router:      router,
-		layout:      router.GetLayout(),
+		shardCount:  router.GetLayout().ShardCount,
+		getLayout:   router.GetLayout,
 		policies:    policies,
 		members:     members,
 		manifests:   manifests,
@@ -119,7 +124,8 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		if errors.Is(err, context.DeadlineExceeded) {
 			return nil, apierror.New(apierror.Unavailable, "%s did not finish in time", request.Spec().Procedure)
 		}
-		group := service.layout.FindGroup(request.Any())
+		layout := service.getHintLayout(request.Any())
+		group := layout.FindGroup(request.Any())
 		if err != nil {
 			if apierror.GetReason(err) == apierror.Unavailable && service.router.IsDown(group) {
 				return nil, ledgerclient.MarkGroupDown(err)
@@ -128,12 +134,25 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		}
 		service.recordRoundCost(request.Any(), cost)
 		if leader, found := service.router.FindLeader(group); found {
-			ledgerclient.Hint{Layout: service.layout, LeaderAddress: leader.Address}.WriteHeader(response.Header())
+			ledgerclient.Hint{Layout: layout, LeaderAddress: leader.Address}.WriteHeader(response.Header())
 		} else if _, isPoll := request.Any().(*pomonav1.GetManifestRequest); isPoll {
 			ledgerclient.WriteAnnouncement(response.Header(), service.members.Placements.ListNewestAddresses(ledgerclient.MaxAnnouncedCount))
+		} else if leader, found := service.findDistantLeader(layout); found {
+			ledgerclient.WriteNearNode(response.Header(), leader.Address)
 		}
 		return response, nil
 	}
+}
+
+// findDistantLeader returns the leader of a random decision group, if that is at another site. A call needs the leaders for each
+// of its steps, so wherever its caller is, a node beside them crosses between sites least often: at most once.
+func (service *Service) findDistantLeader(layout sharding.Layout) (*pomonav1.LedgerNode, bool) {
+	if !service.admission.IsQuorumDistant() {
+		return nil, false
+	}
+	leader, found := service.router.FindLeader(sharding.MakeDecisionGroupID(rand.Uint32N(uint32(layout.DecisionGroupCount))))
+	self, _ := service.members.Placements.FindNode(service.members.NodeID)
+	return leader, found && leader.Zone != self.GetZone()
 }
 
 // asInvalidArgument returns nil if err is nil.

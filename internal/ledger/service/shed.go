@@ -34,13 +34,17 @@ func (definition *studyDefinition) getCurrentSlot() uint64 {
 	return uint64(max(time.Since(definition.GetStartTime().AsTime()), 0)/period) + 1
 }
 
-// openOrShedAttempt proposes open, unless the round is shed. A shed round is recorded as an attempt that is
-// aborted before any client hears of it, which is how its researcher learns the reason.
+// openOrShedAttempt proposes open, unless the round is shed. The first of a study's consecutive shed slots is recorded as
+// an attempt that is aborted before any client hears of it, which is how its researcher learns the reason.
 func (service *Service) openOrShedAttempt(
 	ctx context.Context, study *studyDefinition, open *statev1.OpenAttempt,
 ) (*statev1.DecisionResult, error) {
 	round := study.describeRound(open.Request.Slot)
-	if refusal := service.admission.FindRefusal(round); refusal != nil {
+	refusal := service.admission.FindRefusal(round)
+	if refusal == nil && service.router.IsLeader(study.group) {
+		refusal = service.admission.ShedAgain(round)
+	}
+	if refusal != nil {
 		return &statev1.DecisionResult{}, apierror.FromDetail(refusal)
 	}
 	command := &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_OpenAttempt{OpenAttempt: open}}
@@ -55,8 +59,7 @@ func (service *Service) openOrShedAttempt(
 		return service.router.ProposeDecision(ctx, study.group, command)
 	}
 	round.Attempt = opened.OpenedAttempt.GetAttempt().GetAttempt()
-	refusal := service.admission.AdmitRound(round)
-	if refusal == nil {
+	if refusal = service.admission.AdmitRound(round); refusal == nil {
 		return opened, nil
 	}
 	command = &statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: &statev1.Abort{

@@ -23,8 +23,8 @@ const groupSurveyTimeout = 2500 * time.Millisecond
 // GetLayout implements LedgerService.
 func (service *Service) GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error) {
 	return &pomonav1.GetLayoutResponse{
-		ShardCount:         uint32(service.layout.ShardCount),
-		DecisionGroupCount: uint32(service.layout.DecisionGroupCount),
+		ShardCount:         uint32(service.shardCount),
+		DecisionGroupCount: uint32(service.getLayout().DecisionGroupCount),
 		ClusterVersion:     service.members.Placements.GetClusterVersion(),
 	}, nil
 }
@@ -55,7 +55,7 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	running.Wait()
 
 	current := service.members.Placements.GetPlacement()
-	response.PlacementVersion, response.Rebalancing, response.Archive = current.Version, current.Rebalancing, current.Archive
+	response.PlacementVersion, response.Rebalancing, response.Archive = current.Version, current.Rebalancing || current.IsGrowing, current.Archive
 	response.ClusterVersion, response.ServerVersions = clusterversion.Normalize(current.ClusterVersion), mergeServerVersions(descriptions)
 	response.Ledger = service.manifests.DescribeLedger()
 	response.Ready = response.ClusterVersion >= clusterversion.MinCompatible && response.Ledger.Refusal == ""
@@ -71,6 +71,7 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 			}
 		}
 	}
+	response.GroupAddition = placement.DescribeAddition(current, response.Nodes)
 	for index, group := range response.Groups {
 		placed := placement.FindGroup(current, uint32(ids[index]))
 		for _, nodeID := range placement.ListHosts(placed) {

@@ -33,7 +33,7 @@ func (service *Service) readStudy(ctx context.Context, name string) (*pomonav1.S
 		return nil, asInvalidArgument(err)
 	}
 	query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_GetStudy{GetStudy: &pomonav1.GetStudyRequest{Study: name}}}
-	result, err := service.router.QueryDecisions(ctx, service.layout.GetDecisionGroup(name), query)
+	result, err := service.router.QueryStudyGroup(ctx, name, query)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,12 @@ func (service *Service) findStudy(ctx context.Context, name string) (*studyDefin
 		if err != nil {
 			return nil, err
 		}
-		definition := &studyDefinition{spec, study.Owner, service.layout.GetDecisionGroup(name), study.CeilingShares}
+		// The study exists, so its group is final.
+		group, err := service.router.FindStudyGroup(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		definition := &studyDefinition{spec, study.Owner, group, study.CeilingShares}
 		cached, _ = service.definitionsByStudy.LoadOrStore(name, definition)
 	}
 	definition := cached.(*studyDefinition)
@@ -71,28 +76,32 @@ func estimateLoad(spec *studyspec.Spec) uint64 {
 	// A client's join, keys and shares cost about as much as this many bytes of its vector.
 	const clientOverheadBytes = 100_000
 	interval := cmp.Or(spec.GetPeriod().AsDuration(), spec.GetUploadTimeout().AsDuration())
-	return 1 + uint64(spec.GetClientCount())*uint64(4*spec.ParameterCount+clientOverheadBytes)/uint64(max(interval.Milliseconds(), 1))
+	return 1 + uint64(spec.GetClientCount())*uint64(4*spec.GetTrainingMechanism().ParameterCount+clientOverheadBytes)/uint64(max(interval.Milliseconds(), 1))
 }
 
 // CreateStudy implements LedgerService.
 func (service *Service) CreateStudy(ctx context.Context, request *pomonav1.CreateStudyRequest) (*pomonav1.CreateStudyResponse, error) {
-	return retryWithGroupPolicies(ctx, service, request.Spec.GetName(), func() (*pomonav1.CreateStudyResponse, error) {
+	return retryWithStudyPolicies(ctx, service, request.Spec.GetName(), func() (*pomonav1.CreateStudyResponse, error) {
 		return service.createStudy(ctx, request)
 	})
 }
 
 func (service *Service) createStudy(ctx context.Context, request *pomonav1.CreateStudyRequest) (*pomonav1.CreateStudyResponse, error) {
 	spec, err := studyspec.New(request.Spec)
-	if err == nil {
-		err = spec.CheckInitialWeights(request.InitialWeights)
-	}
 	if err != nil {
 		return nil, asInvalidArgument(err)
+	}
+	if spec.IsStatistics() && len(request.InitialWeights) == 0 {
+		request.InitialWeights = studyspec.GetPlaceholderModel().EncodeSafetensors()
+	}
+	weights := requestValue{"initial_weights", request.StagedInitialWeights, request.InitialWeights}
+	if err := service.checkInitialWeights(ctx, spec, weights); err != nil {
+		return nil, err
 	}
 	if err := validateProjectName("project", cmp.Or(request.Project, getActor(ctx))); err != nil {
 		return nil, err
 	}
-	staging := service.newTenantStaging(ctx)
+	staging := newTenantStaging(ctx)
 	create := &statev1.CreateStudy{
 		Name:                 spec.GetName(),
 		Spec:                 spec.Encoded,
@@ -100,15 +109,24 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 		RoundCount:           spec.GetRoundCount(),
 		RetainedVersionCount: spec.GetRetainedVersionCount(),
 		Load:                 estimateLoad(spec),
-		InitialWeights:       staging.AddBlob(request.InitialWeights),
+		InitialWeights:       weights.addToStaging(ctx, staging),
 		AllowNoisyRounds:     request.AllowNoisyRounds,
 		InitialWeightsSha256: spec.GetInitialWeightsSha256(),
+		HasSecondFormat:      spec.GetFormatVersion() >= studyspec.SecondFormatVersion,
+	}
+	if create.Bundle, err = service.stageBundle(staging, spec, request.Bundle); err != nil {
+		return nil, err
 	}
 	if evaluation.HasOwnSum(spec.StudySpec) {
 		create.EvaluationInterval = spec.GetEvaluation().GetInterval()
 	}
 	if create.MaxDeniedPercent, err = service.convertDeniedFraction(request.MaxDeniedFraction); err != nil {
 		return nil, err
+	}
+	if request.Tuning != nil {
+		if create.Tuning, err = service.convertTuning(spec, request.Tuning); err != nil {
+			return nil, err
+		}
 	}
 	existing, err := service.readStudy(ctx, create.Name)
 	if err != nil && apierror.GetReason(err) != apierror.NotFound {
@@ -119,9 +137,16 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 		return nil, err
 	}
 	var result *statev1.DecisionResult
-	propose := func(grant *statev1.StudyGrant) (err error) {
+	propose := func(grant *statev1.StudyGrant) error {
+		group, err := service.router.FindStudyGroup(ctx, create.Name)
+		if err == nil && create.Tuning != nil {
+			err = service.ensureSaltKey(ctx, group)
+		}
+		if err != nil {
+			return err
+		}
 		create.Grant = grant
-		result, err = service.coordinator.ProposeStaged(ctx, service.layout.GetDecisionGroup(create.Name), staging,
+		result, err = service.coordinator.ProposeStaged(ctx, group, staging,
 			&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_CreateStudy{CreateStudy: create}})
 		return err
 	}

@@ -24,7 +24,7 @@ func (service *Service) addStudyDates(ctx context.Context, statement *pomonav1.S
 			var dropped *statev1.DroppedStudy
 			listAttempts := func(page *pomonav1.ListAttemptsRequest) ([]*pomonav1.Outcome, error) {
 				query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAttempts{ListAttempts: page}, IgnoresSealed: true}
-				result, err := service.router.QueryDecisions(ctx, service.layout.GetDecisionGroup(page.Study), query)
+				result, err := service.router.QueryStudyGroup(ctx, page.Study, query)
 				dropped = result.GetDroppedStudy()
 				return result.GetAttempts().GetAttempts(), err
 			}

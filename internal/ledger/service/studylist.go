@@ -85,14 +85,14 @@ func (service *Service) visitStudies(ctx context.Context, visit func(*pomonav1.S
 // readStudyPage returns the first page if cursors is empty.
 func (service *Service) readStudyPage(ctx context.Context, cursors []*pomonav1.StudyCursor) (*pomonav1.ListStudiesResponse, error) {
 	for _, cursor := range cursors {
-		if err := checkIndex("cursors.decision_group", cursor.DecisionGroup, service.layout.DecisionGroupCount); err != nil {
+		if err := service.checkGroupIndex(ctx, "cursors.decision_group", cursor.DecisionGroup); err != nil {
 			return nil, err
 		}
 	}
 	isFirstPage, readCount := len(cursors) == 0, min(len(cursors), maxContinuedGroupCount)
 	page := &pomonav1.ListStudiesResponse{NextCursors: slices.Clone(cursors[readCount:])}
 	if cursors = cursors[:readCount:readCount]; isFirstPage {
-		for index := range uint32(service.layout.DecisionGroupCount) {
+		for index := range uint32(service.getLayout().DecisionGroupCount) {
 			cursors = append(cursors, &pomonav1.StudyCursor{DecisionGroup: index})
 		}
 	}
@@ -112,6 +112,10 @@ func (service *Service) readStudyPage(ctx context.Context, cursors []*pomonav1.S
 		if result.HasMoreStudies {
 			page.NextCursors = append(page.NextCursors, next)
 		}
+	}
+	// The node's placement may lack the latest added groups.
+	for index := len(cursors); isFirstPage && index < raiseGroupCount(0, results); index++ {
+		page.NextCursors = append(page.NextCursors, &pomonav1.StudyCursor{DecisionGroup: uint32(index)})
 	}
 	return page, nil
 }

@@ -14,11 +14,11 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
+	"github.com/pomona-consortium/pomona/internal/ledger/policycache"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -39,7 +39,9 @@ func (service *Service) findTransaction(ctx context.Context, key string) (*pomon
 	if decision.IsRedactedKey(key) {
 		return nil, 0, apierror.New(apierror.InvalidArgument, "key has the form of a log's redacted key, expected the transaction's own key")
 	}
-	return &pomonav1.TransactionID{Hospital: getHospital(ctx), Key: key}, service.layout.GetDecisionGroup(key), nil
+	id := &pomonav1.TransactionID{Hospital: getHospital(ctx), Key: key}
+	group, err := service.router.FindTransactionGroup(ctx, id)
+	return id, group, err
 }
 
 // hashRequest identifies a request among its retries.
@@ -63,18 +65,18 @@ func markSampling(ctx context.Context, mechanism *pomonav1.Mechanism) context.Co
 func (service *Service) ReserveBudget(
 	ctx context.Context, request *pomonav1.ReserveBudgetRequest,
 ) (*pomonav1.ReserveBudgetResponse, error) {
-	return retryWithGroupPolicies(ctx, service, request.Key, func() (*pomonav1.ReserveBudgetResponse, error) {
-		return service.reserveBudget(ctx, request)
-	})
-}
-
-func (service *Service) reserveBudget(
-	ctx context.Context, request *pomonav1.ReserveBudgetRequest,
-) (*pomonav1.ReserveBudgetResponse, error) {
 	id, group, err := service.findTransaction(ctx, request.Key)
 	if err != nil {
 		return nil, err
 	}
+	return retryWithGroupPolicies(ctx, service, group, func() (*pomonav1.ReserveBudgetResponse, error) {
+		return service.reserveBudget(ctx, group, id, request)
+	})
+}
+
+func (service *Service) reserveBudget(
+	ctx context.Context, group sharding.GroupID, id *pomonav1.TransactionID, request *pomonav1.ReserveBudgetRequest,
+) (*pomonav1.ReserveBudgetResponse, error) {
 	if err := service.refuseNewTransaction(ctx, group, id, service.checkKeyHasNoToken(ctx, request.Key)); err != nil {
 		return nil, err
 	}
@@ -100,7 +102,6 @@ func (service *Service) reserveBudget(
 	if _, err := service.resolveReservedTokens(ctx, group, id, cohort); err != nil && apierror.GetReason(err) != apierror.NotFound {
 		return nil, err
 	}
-	cohort.RecordsTokens = service.members.Placements.GetClusterVersion() >= clusterversion.Third
 
 	shards := service.coordinator.ListReachableShards(cohort)
 	// With a refusal, opening would admit nobody, or fix too few shards.
@@ -111,18 +112,14 @@ func (service *Service) reserveBudget(
 	if err := service.ensureSaltKey(ctx, group); err != nil {
 		return nil, err
 	}
-	var minShardCount uint32
-	if service.members.Placements.GetClusterVersion() >= clusterversion.Third {
-		minShardCount = uint32(cohort.GetMinShardCount())
-	}
 	reservation, err := service.coordinator.ReserveDirectTransaction(markSampling(ctx, request.Mechanism), group, &statev1.OpenTransaction{
 		Id:             id,
 		RequestDigest:  hashRequest(request),
 		CostUnits:      costUnits,
 		FloorUnits:     computeFloorUnits(policies),
-		PolicyVersion:  service.getPolicyVersion(policies),
+		PolicyVersion:  policycache.ComputeVersion(policies),
 		Shards:         shards,
-		MinShardCount:  minShardCount,
+		MinShardCount:  uint32(cohort.GetMinShardCount()),
 		TimeoutMs:      uint64(timeout.Milliseconds()),
 		WallTimeUnixMs: time.Now().UnixMilli(),
 		Actor:          getActor(ctx),
@@ -197,15 +194,12 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 	commit.Sampled = isSampled(request.Mechanism)
 	commit.Actor, commit.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
 	ctx = router.WithPacing(markSampling(ctx, request.Mechanism))
-	outcome, err := service.proposeCommit(ctx, request.Key, service.newTenantStaging(ctx), commit, request.Mechanism, uncharged)
-	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, service.explainDroppedKey(ctx, group, id, err)
+	outcome, err := service.proposeCommit(ctx, group, newTenantStaging(ctx), commit, request.Mechanism, uncharged)
+	return &pomonav1.CommitBudgetResponse{Transaction: outcome}, service.explainDroppedKey(ctx, id, err)
 }
 
 // newTenantStaging returns a staging that uses the caller's share, so that it leaves room for the values of rounds.
-func (service *Service) newTenantStaging(ctx context.Context) *coordinator.Staging {
-	if service.members.Placements.GetClusterVersion() < clusterversion.Third {
-		return &coordinator.Staging{}
-	}
+func newTenantStaging(ctx context.Context) *coordinator.Staging {
 	return &coordinator.Staging{Tenant: getTenant(ctx)}
 }
 
@@ -256,9 +250,9 @@ func (service *Service) resolveReservedTokens(
 }
 
 // proposeCommit completes and proposes the commit of a round or a direct
-// transaction, whose study or key is name. A nil mechanism charges the reserved cost.
+// transaction. A nil mechanism charges the reserved cost.
 func (service *Service) proposeCommit(
-	ctx context.Context, name string, staging *coordinator.Staging, commit *statev1.Commit, mechanism *pomonav1.Mechanism,
+	ctx context.Context, group sharding.GroupID, staging *coordinator.Staging, commit *statev1.Commit, mechanism *pomonav1.Mechanism,
 	unchargedPatientSet []byte,
 ) (*pomonav1.Outcome, error) {
 	if len(unchargedPatientSet) > decision.ChunkSize {
@@ -266,14 +260,14 @@ func (service *Service) proposeCommit(
 	} else {
 		commit.UnchargedPatientSet = unchargedPatientSet
 	}
-	return retryWithGroupPolicies(ctx, service, name, func() (*pomonav1.Outcome, error) {
+	return retryWithGroupPolicies(ctx, service, group, func() (*pomonav1.Outcome, error) {
 		if mechanism != nil {
 			var err error
 			if commit.CostUnits, _, err = service.computeCosts(ctx, mechanism); err != nil {
 				return nil, err
 			}
 		}
-		return service.coordinator.Commit(ctx, service.layout.GetDecisionGroup(name), staging, commit)
+		return service.coordinator.Commit(ctx, group, staging, commit)
 	})
 }
 
@@ -289,7 +283,7 @@ func (service *Service) ReleaseBudget(
 	abort.Actor, abort.WallTimeUnixMs = getActor(ctx), time.Now().UnixMilli()
 	result, err := service.router.ProposeDecision(router.WithPacing(ctx), group,
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_Abort{Abort: abort}})
-	return &pomonav1.ReleaseBudgetResponse{Transaction: result.Outcome}, service.explainDroppedKey(ctx, group, id, err)
+	return &pomonav1.ReleaseBudgetResponse{Transaction: result.Outcome}, service.explainDroppedKey(ctx, id, err)
 }
 
 // GetTransaction implements LedgerService.
@@ -301,7 +295,7 @@ func (service *Service) GetTransaction(
 		return nil, err
 	}
 	outcome, err := service.coordinator.GetTransaction(router.WithPacing(ctx), group, id)
-	outcome, err = service.findDroppedOutcome(ctx, group, id, outcome, err)
+	outcome, err = service.findDroppedOutcome(ctx, id, outcome, err)
 	return &pomonav1.GetTransactionResponse{Transaction: outcome}, err
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // checkKnownFields refuses a request of a later release if this node would ignore one of its fields.
@@ -39,7 +39,7 @@ func isThirdVersionCaller(ctx context.Context) bool {
 	return transport.GetCallerVersion(ctx) == clusterversion.Third
 }
 
-// adaptListedStudy removes the evaluation from a specification that the caller cannot parse, because version 3 fails a whole list
+// adaptListedStudy removes the fields of format_version 2, which the caller cannot parse, because version 3 fails a whole list
 // over one such study. The result has another hash, so it cannot be approved: agents use GetStudy, which returns the stored bytes.
 func adaptListedStudy(ctx context.Context, study *pomonav1.Study) error {
 	if !isThirdVersionCaller(ctx) {
@@ -47,12 +47,12 @@ func adaptListedStudy(ctx context.Context, study *pomonav1.Study) error {
 	}
 	spec := &pomonav1.StudySpec{}
 	err := proto.Unmarshal(study.Spec, spec)
-	if err != nil || !evaluation.HasOwnSum(spec) {
+	if err != nil || spec.FormatVersion < studyspec.SecondFormatVersion {
 		return err
 	}
-	spec.FormatVersion, spec.Evaluation = 0, nil
+	studyspec.RemoveSecondFormatFields(spec)
 	study.Spec, err = proto.Marshal(spec)
-	study.StateReason = strings.TrimPrefix(study.StateReason+"; upgrade to version 4 to read this study's evaluation and its real hash", "; ")
+	study.StateReason = strings.TrimPrefix(study.StateReason+"; upgrade to version 4 to read this study's settings and its real hash", "; ")
 	return err
 }
 

@@ -52,8 +52,12 @@ func (id GroupID) String() string {
 	}
 }
 
-// Layout holds the counts that are fixed when a cluster is initialized.
-type Layout struct{ ShardCount, DecisionGroupCount int }
+// Layout holds the counts of a ledger's groups. ShardCount is fixed when the ledger is initialized.
+type Layout struct {
+	ShardCount, DecisionGroupCount int
+	// AddedGroupCount is how many of the decision groups were added to the running ledger.
+	AddedGroupCount int
+}
 
 // ListGroups returns every group, in ascending order.
 func (layout Layout) ListGroups() []GroupID {
@@ -67,38 +71,33 @@ func (layout Layout) ListGroups() []GroupID {
 	return ids
 }
 
-// GetDecisionGroup returns the group of a study's name or a transaction's key.
-func (layout Layout) GetDecisionGroup(name string) GroupID {
+// HashName returns the group in which a new study with this name, or a new transaction with this key, is created. One that
+// precedes the addition of groups can be in another: [Layout.FindOwner] returns that.
+func (layout Layout) HashName(name string) GroupID {
 	return MakeDecisionGroupID(studyspec.GetDecisionGroup(name, layout.DecisionGroupCount))
 }
 
 // FindGroup returns the group whose leader serves a LedgerService request with
 // the fewest hops, or zero if no node is better than another. request need not
-// be valid.
+// be valid. It is only a hint, because it ignores that a name can have an earlier owner.
 func (layout Layout) FindGroup(request any) GroupID {
 	if layout.ShardCount < 1 || layout.DecisionGroupCount < 1 {
 		return 0
 	}
+	if name := FindStudyName(request); name != "" {
+		return layout.HashName(name)
+	}
 	switch request := request.(type) {
-	case interface{ GetStudy() string }:
-		return layout.GetDecisionGroup(request.GetStudy())
-	case interface{ GetAttempt() *pomonav1.AttemptID }:
-		return layout.GetDecisionGroup(request.GetAttempt().GetStudy())
 	case interface{ GetKey() string }:
-		return layout.GetDecisionGroup(request.GetKey())
+		return layout.HashName(request.GetKey())
 	case *pomonav1.BatchTransactionsRequest:
 		if calls := request.GetCalls(); len(calls) > 0 {
-			return layout.GetDecisionGroup(calls[0].GetReserve().GetKey() + calls[0].GetCommit().GetKey())
+			return layout.HashName(calls[0].GetReserve().GetKey() + calls[0].GetCommit().GetKey())
 		}
 	case *pomonav1.BatchReadsRequest:
 		if calls := request.GetCalls(); len(calls) > 0 {
-			if budget := calls[0].GetGetBudget(); budget != nil {
-				return layout.FindGroup(budget)
-			}
-			return layout.GetDecisionGroup(calls[0].GetGetModel().GetStudy() + calls[0].GetListAttempts().GetStudy())
+			return layout.FindGroup(calls[0].GetGetBudget())
 		}
-	case *pomonav1.CreateStudyRequest:
-		return layout.GetDecisionGroup(request.GetSpec().GetName())
 	case *pomonav1.RenewLeaseRequest:
 		return MakeDecisionGroupID(request.GetDecisionGroup())
 	case interface{ GetShard() uint32 }:
@@ -109,4 +108,21 @@ func (layout Layout) FindGroup(request any) GroupID {
 		}
 	}
 	return 0
+}
+
+// FindStudyName returns the study of a LedgerService request, or of a batch's first call. It is empty for any other request.
+func FindStudyName(request any) string {
+	switch request := request.(type) {
+	case interface{ GetStudy() string }:
+		return request.GetStudy()
+	case interface{ GetAttempt() *pomonav1.AttemptID }:
+		return request.GetAttempt().GetStudy()
+	case *pomonav1.CreateStudyRequest:
+		return request.GetSpec().GetName()
+	case *pomonav1.BatchReadsRequest:
+		if calls := request.GetCalls(); len(calls) > 0 {
+			return calls[0].GetGetModel().GetStudy() + calls[0].GetListAttempts().GetStudy()
+		}
+	}
+	return ""
 }

@@ -8,7 +8,7 @@ import (
 
 func TestFindGroup(t *testing.T) {
 	layout := Layout{ShardCount: 4, DecisionGroupCount: 100}
-	named := layout.GetDecisionGroup("name")
+	named := layout.HashName("name")
 	for _, testCase := range []struct {
 		request  any
 		expected GroupID

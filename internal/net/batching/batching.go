@@ -23,17 +23,23 @@ const (
 	maxRunningBatchCount = 512
 	// maxBatchTimeout bounds a batch that has a call without a deadline.
 	maxBatchTimeout = 30 * time.Second
+	// A timer cannot wait for less than minDelay. Calls that should are not blocked, until maxUnblockedBatchCount batches run.
+	minDelay               = time.Millisecond
+	maxUnblockedBatchCount = 4
 )
 
 // Queue is safe for concurrent use. Its exported fields are required, and must not change after the first call.
 //
 // Waiting calls are blocked by the latest batch only. Their own batch starts when that one ends, when they
-// have waited for MaxDelay, or when there are FullBatchLength of them, whichever is first.
+// have waited for their delay, or when there are FullBatchLength of them, whichever is first.
 type Queue[Call any] struct {
 	// Send runs one batch to its end, on a goroutine of its own. It owns calls.
 	Send func(calls []Call)
 	// MaxDelay bounds the time for which a slow batch blocks later calls.
 	MaxDelay time.Duration
+	// MaxDelayFraction bounds it too, as a fraction of the duration of the batch that ended last. Callers that each wait for
+	// their previous call lose no more than that fraction of their throughput.
+	MaxDelayFraction float64
 	// FullBatchLength is the length from which a batch gains more from overlapping the previous one than from
 	// growing. No batch is more than twice as long, because the server runs a batch as one burst.
 	FullBatchLength int
@@ -48,6 +54,8 @@ type Queue[Call any] struct {
 	isStarting bool
 	// delayTimer is not nil while calls are blocked.
 	delayTimer *time.Timer
+	// batchDuration is that of the batch that ended last, or zero.
+	batchDuration time.Duration
 }
 
 // AddCall queues call for Send, unless MaxQueueLength calls are waiting.
@@ -64,9 +72,13 @@ func (queue *Queue[Call]) AddCall(call Call) (isQueued bool) {
 
 // scheduleBatch starts a batch or delayTimer, if one is due. The caller holds the mutex.
 func (queue *Queue[Call]) scheduleBatch() {
+	delay := queue.MaxDelay
+	if queue.batchDuration > 0 {
+		delay = min(delay, time.Duration(queue.MaxDelayFraction*float64(queue.batchDuration)))
+	}
 	switch {
 	case len(queue.calls) == 0 || queue.isStarting || queue.runningBatchCount == maxRunningBatchCount:
-	case !queue.isBlocked || len(queue.calls) >= queue.FullBatchLength:
+	case !queue.isBlocked || len(queue.calls) >= queue.FullBatchLength || delay < minDelay && queue.runningBatchCount < maxUnblockedBatchCount:
 		if queue.delayTimer != nil {
 			queue.delayTimer.Stop()
 		}
@@ -76,7 +88,7 @@ func (queue *Queue[Call]) scheduleBatch() {
 		go queue.runBatch(queue.latestBatchID)
 	case queue.delayTimer == nil:
 		batchID := queue.latestBatchID
-		queue.delayTimer = time.AfterFunc(queue.MaxDelay, func() {
+		queue.delayTimer = time.AfterFunc(max(delay, minDelay), func() {
 			queue.mutex.Lock()
 			defer queue.mutex.Unlock()
 			queue.unblockCalls(batchID)
@@ -94,9 +106,11 @@ func (queue *Queue[Call]) runBatch(batchID uint64) {
 	memory.GrowStack()
 	// The callers that one batch has answered are runnable together. Yielding lets their next calls share a batch too.
 	runtime.Gosched()
+	startTime := time.Now()
 	queue.Send(queue.takeBatch())
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	queue.batchDuration = time.Since(startTime)
 	queue.runningBatchCount--
 	queue.unblockCalls(batchID)
 }

@@ -9,7 +9,7 @@ const (
 	// fullTickLength tasks and arrivals make a tick's own cost negligible, so they do not wait for more.
 	fullTickLength = 128
 	// minArrivalsPerInterval is the rate of arrivals below which a wait gathers too few.
-	minArrivalsPerInterval = 2
+	minArrivalsPerInterval = 4
 	// Pacing ends early if, after trialDuration, arrivals are below minRateRatio of their rate in the pause before it.
 	trialDuration = 40 * time.Millisecond
 	minRateRatio  = 0.7
@@ -33,8 +33,9 @@ type Pacer struct {
 	RunTick func(runTasks func())
 
 	mutex sync.Mutex // guards the fields below
-	tasks []func()
-	// timer is not nil while tasks wait. tickCount tells its tick from later ones.
+	// tasks may start before the next tick, and tickTasks may not.
+	tasks, tickTasks []func()
+	// timer is not nil from the first task after a tick until the next tick. tickCount tells its tick from later ones.
 	timer     *time.Timer
 	tickCount uint64
 	// length counts the tasks and arrivals of the next tick.
@@ -81,15 +82,41 @@ func (pacer *Pacer) updateMode() {
 	pacer.modeStartTime, pacer.arrivalCount = now, 0
 }
 
-// AddTask calls task, which must not block, at the next tick or at once. The caller must hold no lock that a task takes.
-func (pacer *Pacer) AddTask(task func()) {
+// AddTask calls task, which must not block, at the next tick or [Pacer.StartTasks], or at once. The caller must hold no lock
+// that a task takes.
+func (pacer *Pacer) AddTask(task func()) { pacer.addTask(&pacer.tasks, task) }
+
+// AddTickTask is like [Pacer.AddTask], but [Pacer.StartTasks] does not start task.
+func (pacer *Pacer) AddTickTask(task func()) { pacer.addTask(&pacer.tickTasks, task) }
+
+// StartTasks starts the waiting tasks of [Pacer.AddTask] together, and does not move the next tick. It is for the moment at
+// which the later steps of a tick's calls have all arrived, after which a wait would gather nothing.
+func (pacer *Pacer) StartTasks() {
+	pacer.mutex.Lock()
+	tasks := pacer.tasks
+	pacer.tasks, pacer.length = nil, pacer.length-len(tasks)
+	pacer.mutex.Unlock()
+	pacer.runTasks(tasks)
+}
+
+func (pacer *Pacer) runTasks(tasks []func()) {
+	if len(tasks) > 0 {
+		pacer.RunTick(func() {
+			for _, task := range tasks {
+				task()
+			}
+		})
+	}
+}
+
+func (pacer *Pacer) addTask(list *[]func(), task func()) {
 	pacer.mutex.Lock()
 	if !pacer.isPacing {
 		pacer.mutex.Unlock()
 		task()
 		return
 	}
-	pacer.tasks = append(pacer.tasks, task)
+	*list = append(*list, task)
 	pacer.length++
 	tick, isFull := pacer.tickCount, pacer.length >= fullTickLength
 	if pacer.timer == nil && !isFull {
@@ -111,14 +138,10 @@ func (pacer *Pacer) runTick(tick uint64) {
 	if pacer.timer != nil {
 		pacer.timer.Stop()
 	}
-	tasks := pacer.tasks
-	pacer.tasks, pacer.timer, pacer.length = make([]func(), 0, len(tasks)), nil, 0
+	tasks := append(pacer.tasks, pacer.tickTasks...)
+	pacer.tasks, pacer.tickTasks, pacer.timer, pacer.length = nil, nil, nil, 0
 	pacer.tickCount++
 	pacer.updateMode()
 	pacer.mutex.Unlock()
-	pacer.RunTick(func() {
-		for _, task := range tasks {
-			task()
-		}
-	})
+	pacer.runTasks(tasks)
 }

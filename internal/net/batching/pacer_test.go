@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-const testInterval = 5 * time.Millisecond
+const testInterval = 10 * time.Millisecond
 
 // callThroughPacer makes one call whose own work takes a millisecond, and returns how long the pacer delayed it.
 func callThroughPacer(pacer *Pacer) time.Duration {
@@ -66,6 +66,24 @@ func TestPacerKeepsTheThroughputOfCallersThatWait(t *testing.T) {
 		running.Wait()
 		if unpacedCount := callerCount * duration.Milliseconds(); callCount.Load() < unpacedCount*97/100 {
 			t.Errorf("the callers made %d calls, expected at least 97%% of %d", callCount.Load(), unpacedCount)
+		}
+	})
+}
+
+func TestStartTasksLeavesTheTickAndItsOwnTasks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := &Pacer{Interval: testInterval, RunTick: func(run func()) { run() }, isPacing: true, modeStartTime: time.Now()}
+		startTime, delays := time.Now(), make(chan time.Duration, 3)
+		recordDelay := func() { delays <- time.Since(startTime) }
+		pacer.AddTickTask(recordDelay)
+		pacer.AddTask(recordDelay)
+		time.Sleep(time.Millisecond)
+		pacer.StartTasks()
+		pacer.AddTask(recordDelay)
+		for index, expected := range []time.Duration{time.Millisecond, testInterval, testInterval} {
+			if delay := <-delays; delay != expected {
+				t.Errorf("start %d is after %v, expected %v", index, delay, expected)
+			}
 		}
 	})
 }

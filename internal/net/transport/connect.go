@@ -17,8 +17,8 @@ import (
 // MaxMessageBytes bounds one Connect message. Larger data travels in chunks or as a plain body.
 const MaxMessageBytes = 64 << 20
 
-// MaxReleaseBytes bounds the request of ReleaseModel, which has up to 12 bytes for each of a model's 2²³ parameters,
-// and a header of up to 8 MiB. A charged round whose release did not fit could never end.
+// MaxReleaseBytes bounds the request of ReleaseModel. An aggregator of version 3 sends no parts, and up to 12 bytes for
+// each of a model's 2²³ parameters, and a header of up to 8 MiB. A charged round whose release did not fit could never end.
 const MaxReleaseBytes = 112 << 20
 
 // GetMaxRequestBytes returns the bound of the message that is sent to path.

@@ -38,7 +38,7 @@ func (conn *peerConn) recordVersion(hello *tls.ClientHelloInfo) (*tls.Config, er
 func parseVersion(protocols []string) uint32 {
 	for _, protocol := range protocols {
 		if digits, found := strings.CutPrefix(protocol, versionProtocolPrefix); found {
-			if version, err := strconv.ParseUint(digits, 10, 32); err == nil {
+			if version, err := strconv.ParseUint(digits, 10, 32); err == nil && version > 0 {
 				return uint32(version)
 			}
 		}

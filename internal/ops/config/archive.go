@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -84,8 +85,18 @@ func ValidateArchiveLocations(key string, locations []string) error {
 		if slices.Contains(locations[:index], location) {
 			return fmt.Errorf("%s has %q twice, expected independent locations", key, location)
 		}
+		for _, earlier := range locations[:index] {
+			if containsLocation(earlier, location) || containsLocation(location, earlier) {
+				return fmt.Errorf("%s has %q and %q, of which one contains the other, expected independent locations", key, earlier, location)
+			}
+		}
 	}
 	return nil
+}
+
+// containsLocation compares the names of two directories or S3 prefixes. It follows no links.
+func containsLocation(outer, inner string) bool {
+	return strings.HasPrefix(path.Clean(inner)+"/", strings.TrimSuffix(path.Clean(outer), "/")+"/")
 }
 
 // completeArchive accepts a file without the table, which only a running node needs.

@@ -45,6 +45,8 @@ type File struct {
 
 	// Agent is for the role client, which needs it only to run the daemon.
 	Agent *Agent `toml:"agent,omitempty"`
+	// Runner makes an agent start the programs of its approved studies.
+	Runner *Runner `toml:"runner,omitempty"`
 }
 
 // Server holds the settings of every role that listens.

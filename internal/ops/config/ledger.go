@@ -8,7 +8,11 @@ import (
 	"slices"
 	"time"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 )
 
 // Limits of a deployment. A patient index has 8 bits for the shard.
@@ -103,12 +107,12 @@ func (ledger *Ledger) ListInitialNodes() []LedgerNode {
 
 // GetInitialPlacement returns the replicas of every group: the explicit ones, and otherwise a
 // default that does not depend on the order of Nodes. The default spreads each group over the
-// zones, then balances replica counts. It also balances each group's first node, so that node is
+// zones, then balances replica counts, then keeps it within one replica set. It also balances each group's first node, so that node is
 // suitable as the preferred leader. ledger must be valid, with at least ReplicaCount initial nodes.
 func (ledger *Ledger) GetInitialPlacement() Placement {
-	var placement Placement
+	var initial Placement
 	if ledger.Placement != nil {
-		placement = *ledger.Placement
+		initial = *ledger.Placement
 	}
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	placeGroups := func(groupCount int) [][]uint64 {
@@ -118,16 +122,44 @@ func (ledger *Ledger) GetInitialPlacement() Placement {
 		}
 		return groups
 	}
-	if len(placement.Shards) == 0 {
-		placement.Shards = placeGroups(ledger.ShardCount)
+	if len(initial.Shards) == 0 {
+		initial.Shards = placeGroups(ledger.ShardCount)
 	}
-	if len(placement.DecisionGroups) == 0 {
-		placement.DecisionGroups = placeGroups(ledger.DecisionGroupCount)
+	if len(initial.DecisionGroups) == 0 {
+		initial.DecisionGroups = placeGroups(ledger.DecisionGroupCount)
 	}
-	if len(placement.Catalog) == 0 {
-		placement.Catalog = ledger.placeGroup(replicaCounts, leaderCounts)
+	if len(initial.Catalog) == 0 {
+		initial.Catalog = ledger.placeGroup(replicaCounts, leaderCounts)
 	}
-	return placement
+	// Fewer nodes are one replica set.
+	if ledger.Placement == nil && len(ledger.ListInitialNodes()) >= 2*ledger.ReplicaCount {
+		placement.ArrangeInSets(ledger.DescribePlacement(initial))
+	}
+	return initial
+}
+
+// DescribePlacement returns the nodes and the groups of a ledger that starts with the replicas of initial. The voters alias those of initial.
+func (ledger *Ledger) DescribePlacement(initial Placement) *statev1.Placement {
+	described := &statev1.Placement{Nodes: ConvertNodes(ledger.ListInitialNodes())}
+	voters := slices.Concat([][]uint64{initial.Catalog}, initial.Shards, initial.DecisionGroups)
+	for index, id := range ledger.GetLayout().ListGroups() {
+		described.Groups = append(described.Groups, &statev1.GroupPlacement{GroupId: uint32(id), Voters: voters[index]})
+	}
+	return described
+}
+
+// GetLayout returns the counts with which the ledger was initialized.
+func (ledger *Ledger) GetLayout() sharding.Layout {
+	return sharding.Layout{ShardCount: ledger.ShardCount, DecisionGroupCount: ledger.DecisionGroupCount}
+}
+
+// ConvertNodes returns nodes as active ones, in order of ID.
+func ConvertNodes(nodes []LedgerNode) (converted []*pomonav1.LedgerNode) {
+	for _, node := range nodes {
+		converted = append(converted, &pomonav1.LedgerNode{Id: node.ID, Address: node.Address, Zone: node.Zone, State: placement.Active})
+	}
+	slices.SortFunc(converted, func(a, b *pomonav1.LedgerNode) int { return cmp.Compare(a.Id, b.Id) })
+	return converted
 }
 
 // placeGroup chooses one group's replicas, and adds them to both counts.

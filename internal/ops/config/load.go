@@ -60,7 +60,7 @@ func (config *Config) parse(data []byte) error {
 	}
 	for _, step := range []func() error{
 		config.loadIdentity, config.validateTables, config.parseProxy, config.validateLedgerAddresses, config.validateRelayAddresses,
-		config.validateZone, config.validateMetricsAddress, config.completeServer, config.completeAgent,
+		config.validateZone, config.validateMetricsAddress, config.completeServer, config.completeAgent, config.completeRunner,
 	} {
 		if err := step(); err != nil {
 			return err

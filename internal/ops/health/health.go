@@ -15,6 +15,8 @@ type Report struct {
 	IsReady          bool   `json:"ready"`
 	IsRebalancing    bool   `json:"rebalancing"`
 	PlacementVersion uint64 `json:"placement_version"`
+	// FinalGroupCount is the count of decision groups after an addition that has not finished, or zero.
+	FinalGroupCount uint32 `json:"final_decision_group_count,omitempty"`
 	// IsRehearsal is set for the rehearsal of a restore, which serves only reads.
 	IsRehearsal bool `json:"rehearsal,omitempty"`
 	// LedgerID is empty if the node that answered knows none.
@@ -142,6 +144,7 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 		report.addShedWork(fmt.Sprintf("Ledger node %d", node.GetId()), node.GetShedWork())
 	}
 	report.addOutages()
+	report.addGroupAddition(status.GetGroupAddition())
 	report.addArchive(status)
 	report.addLedgerZones()
 	report.addAggregators(status)

@@ -5,7 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func TestDivergedReplicaFailsStatusButNotRounds(t *testing.T) {
@@ -62,4 +67,19 @@ func TestNodeReplicaCountIncludesLeavingReplicas(t *testing.T) {
 	if replicaCount := report.Nodes[0].ReplicaCount; replicaCount != 2 {
 		t.Errorf("ReplicaCount is %d, expected 2", replicaCount)
 	}
+}
+
+func TestBlockedAdditionOfGroupsNamesItsNode(t *testing.T) {
+	added := &statev1.GroupPlacement{GroupId: uint32(sharding.MakeDecisionGroupID(1)), Voters: []uint64{1, 3, 4}, IsNew: true}
+	// Node 4 is excused, and node 5 is a voter only of an earlier group.
+	current := &statev1.Placement{IsGrowing: true, Groups: []*statev1.GroupPlacement{{Voters: []uint64{5}}, added}}
+	status := &pomonav1.GetStatusResponse{Ready: true, Rebalancing: true, ClusterVersion: 4, Nodes: []*pomonav1.NodeStatus{
+		{Id: 1, Reachable: true}, {Id: 3}, {Id: 4, Excused: true}, {Id: 5},
+	}}
+	status.GroupAddition = placement.DescribeAddition(current, status.Nodes)
+	report := NewReportWithoutTrustees(status)
+	if !report.IsReady || report.FinalGroupCount != 2 || !strings.Contains(strings.Join(report.Warnings, ""), "'pomona node excuse 3 --fenced'") {
+		t.Errorf("report is %+v, expected a ready cluster, a final count of 2 and a warning that names node 3", report)
+	}
+	testutil.RequireErrorText(t, ledgerclient.CheckRebalanced(status, 0), "wait for the ledger nodes [3]")
 }

@@ -40,11 +40,16 @@ type Disk struct {
 func (report *Report) addHistory(status *pomonav1.GetStatusResponse) {
 	report.History = History{Disks: []Disk{}}
 	// Two nodes can report one group while its leader changes.
-	var countedGroups []uint32
+	var countedGroups, lostGroups []uint32
 	for _, node := range status.Nodes {
 		history := node.GetArchive().GetHistory()
 		for _, group := range history.GetGroups() {
-			if !slices.Contains(countedGroups, group.DecisionGroup) {
+			if group.Loss != "" && !slices.Contains(lostGroups, group.DecisionGroup) {
+				lostGroups = append(lostGroups, group.DecisionGroup)
+				report.addProblem("decision group %d: %s; copy the object into a location from a backup or an earlier location", group.DecisionGroup, group.Loss)
+			}
+			// A node that does not lead the group reports only a loss.
+			if (group.RecordCount > 0 || len(group.Errors) > 0) && !slices.Contains(countedGroups, group.DecisionGroup) {
 				countedGroups = append(countedGroups, group.DecisionGroup)
 				report.addGroupHistory(group)
 			}
@@ -63,9 +68,6 @@ func (report *Report) addGroupHistory(group *pomonav1.GroupHistoryStatus) {
 	total := &report.History
 	total.RecordCount, total.SealedCount = total.RecordCount+group.RecordCount, total.SealedCount+group.SealedCount
 	total.DroppedCount, total.SealedBytes = total.DroppedCount+group.DroppedCount, total.SealedBytes+group.SealedBytes
-	if group.Loss != "" {
-		report.addProblem("decision group %d: %s; copy the object into a location from a backup or an earlier location", group.DecisionGroup, group.Loss)
-	}
 	for _, err := range group.Errors {
 		report.addWarning("The history of decision group %d is not yet complete in every location: %s", group.DecisionGroup, err)
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
 
 // addOutages says what the operator can do about each ledger node that does not answer.
@@ -41,6 +43,15 @@ func (report *Report) addOutages() {
 	} else if len(blockingIDs) > 0 {
 		report.addProblem("a group waits for the ledger nodes %s, which may have its latest commands: start them, "+
 			"or if they will never run again, run 'pomona node excuse %[1]s --fenced'", formatNodeIDs(blockingIDs))
+	}
+}
+
+// addGroupAddition adds only a warning, because the earlier groups serve every name until the added ones exist.
+func (report *Report) addGroupAddition(addition *pomonav1.GroupAddition) {
+	report.FinalGroupCount = addition.GetDecisionGroupCount()
+	if nodeIDs := addition.GetAwaitedNodeIds(); len(nodeIDs) > 0 {
+		report.addWarning("The added decision groups wait for the ledger nodes %s: start them, "+
+			"or if they will never run again, run 'pomona node excuse %[1]s --fenced'.", formatNodeIDs(nodeIDs))
 	}
 }
 

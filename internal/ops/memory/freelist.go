@@ -51,7 +51,7 @@ func (list *FreeList[Value]) FreeValue(value Value) {
 func (list *FreeList[Value]) trimUnused() {
 	list.mutex.Lock()
 	defer list.mutex.Unlock()
-	list.values = slices.Delete(list.values, 0, list.unusedCount)
+	list.discardLocked(list.unusedCount)
 	list.unusedCount = len(list.values)
 	if list.isTrimScheduled = len(list.values) > 0; list.isTrimScheduled {
 		time.AfterFunc(trimInterval, list.trimUnused)
@@ -63,5 +63,16 @@ func (list *FreeList[Value]) trimUnused() {
 func (list *FreeList[Value]) removeAll() {
 	list.mutex.Lock()
 	defer list.mutex.Unlock()
+	list.discardLocked(len(list.values))
 	list.values, list.unusedCount = nil, 0
+}
+
+// discardLocked removes the count values that were freed first.
+func (list *FreeList[Value]) discardLocked(count int) {
+	for _, value := range list.values[:count] {
+		if tasks, isGoroutine := any(value).(idleGoroutine); isGoroutine {
+			close(tasks)
+		}
+	}
+	list.values = slices.Delete(list.values, 0, count)
 }

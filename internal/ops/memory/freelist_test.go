@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,4 +42,27 @@ func TestReturnFreeMemoryEmptiesFreeLists(t *testing.T) {
 	if value, found := list.TakeValue(); found {
 		t.Errorf("value %d is free, expected an empty list", value)
 	}
+}
+
+// synctest fails if a goroutine of the pool outlives the test.
+func TestGoroutinePoolReusesItsGoroutinesAndEndsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const taskCount = 3
+		var pool GoroutinePool
+		for range 2 {
+			var started sync.WaitGroup
+			started.Add(taskCount)
+			for range taskCount {
+				pool.StartTask(func() {
+					started.Done()
+					started.Wait()
+				})
+			}
+			synctest.Wait()
+		}
+		if idleCount := len(pool.idle.values); idleCount != taskCount {
+			t.Errorf("%d goroutines are idle, expected %d", idleCount, taskCount)
+		}
+		time.Sleep(2*trimInterval + time.Millisecond)
+	})
 }

@@ -16,3 +16,29 @@ func GrowStack() {
 		runtime.KeepAlive(&frame)
 	}
 }
+
+// GoroutinePool runs short tasks on goroutines that have their stacks already. A goroutine that has grown its stack frees it when
+// it ends, so a new one for each call of a batch pays for that twice. An idle goroutine ends within two trimInterval.
+// It is safe for concurrent use, and the zero value is ready.
+type GoroutinePool struct{ idle FreeList[idleGoroutine] }
+
+// idleGoroutine receives the next task, or is closed by the list that discards it.
+type idleGoroutine chan func()
+
+// StartTask is like a go statement: it never waits, and the number of running tasks has no bound.
+func (pool *GoroutinePool) StartTask(task func()) {
+	tasks, found := pool.idle.TakeValue()
+	if !found {
+		tasks = make(idleGoroutine, 1)
+		go pool.runTasks(tasks)
+	}
+	tasks <- task
+}
+
+func (pool *GoroutinePool) runTasks(tasks idleGoroutine) {
+	GrowStack()
+	for task := range tasks {
+		task()
+		pool.idle.FreeValue(tasks)
+	}
+}

@@ -122,6 +122,7 @@ func (monitor *monitor) registerProcessMetrics(local *identity.Identity, version
 	// An agent's CPU time and allocations depend on the size of its secret sample.
 	if role != identity.RoleClient {
 		monitor.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		monitor.registry.MustRegister(fanOutHistogram, fanOutLastCounter)
 	}
 }
 

@@ -264,8 +264,8 @@ func TestSystemdUnitsAreValidAndSandboxed(t *testing.T) {
 		t.Fatalf("units are %v, expected one for each of 5 roles", paths)
 	}
 	// A drop-in directory such as pomona-.service.d would also apply to the operator's own units.
-	if entries := testutil.Must(os.ReadDir(directory)); len(entries) != len(paths)+1 {
-		t.Errorf("deploy/systemd has %v, expected only the units and sysusers.conf", entries)
+	if entries := testutil.Must(os.ReadDir(directory)); len(entries) != len(paths)+2 {
+		t.Errorf("deploy/systemd has %v, expected only the units, runner.conf and sysusers.conf", entries)
 	}
 	_, expectedSandbox, _ := strings.Cut(readFile(paths[0]), "# The rest is the same")
 	for _, path := range paths {
@@ -284,4 +284,12 @@ func TestSystemdUnitsAreValidAndSandboxed(t *testing.T) {
 	}
 	// The threshold is ten times the exposure, which runs from 0 to 10.
 	runTool(t, "systemd-analyze", append([]string{"security", "--offline=true", "--threshold=15"}, paths...)...)
+
+	agentPath := filepath.Join(directory, "pomona-agent.service")
+	testutil.RequireNoError(t, os.Mkdir(agentPath+".d", 0o755))
+	testutil.RequireNoError(t, os.Rename(filepath.Join(directory, "runner.conf"), filepath.Join(agentPath+".d", "runner.conf")))
+	if output := runTool(t, "systemd-analyze", "verify", agentPath); strings.Contains(output, "pomona-") {
+		t.Errorf("with runner.conf, systemd-analyze verify warns:\n%s", output)
+	}
+	runTool(t, "systemd-analyze", "security", "--offline=true", "--threshold=35", agentPath)
 }

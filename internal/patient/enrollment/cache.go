@@ -5,35 +5,25 @@
 // checked against a fetch that starts after the miss. If that fetch fails, the
 // shard is marked down: its misses are reported as unconfirmed without waiting,
 // until a background fetch succeeds.
+//
+// A set stays in the compressed form in which the ledger sends it. That takes about 2 bytes for each of a hospital's
+// patients, and less if it enrolled them in bulk, whatever the number of other patients.
 package enrollment
 
 import (
 	"context"
-	"fmt"
 	"slices"
+	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-const (
-	// fetchTimeout bounds a fetch that a caller waits for, and covers an election.
-	// probeTimeout bounds one for a shard that is marked down.
-	fetchTimeout = 3 * time.Second
-	probeTimeout = 5 * time.Second
-	// roundWaitTimeout bounds the wait of VerifyIndexes, whose omitted patients only sit one round out.
-	roundWaitTimeout = time.Second
-	// minFetchInterval separates the starts of two fetches of one set.
-	minFetchInterval      = 20 * time.Millisecond
-	parallelPrefetchCount = 32
-)
+// roundWaitTimeout bounds the wait of VerifyIndexes, whose omitted patients only sit one round out.
+const roundWaitTimeout = time.Second
 
 // FetchFunc is LedgerService.GetEnrollment.
 type FetchFunc func(context.Context, *pomonav1.GetEnrollmentRequest) (*pomonav1.GetEnrollmentResponse, error)
@@ -42,241 +32,153 @@ type FetchFunc func(context.Context, *pomonav1.GetEnrollmentRequest) (*pomonav1.
 // is asked about, so callers pass only authenticated names. The empty hospital
 // selects every patient.
 type Cache struct {
-	ctx   context.Context
-	fetch FetchFunc
-	// isShardDown has one element for each shard.
-	isShardDown   []atomic.Bool
-	isPrefetching atomic.Bool
-	// entriesByHospital maps a hospital's name to its *hospitalEntries.
+	// fetchers is indexed by shard.
+	fetchers []*shardFetcher
+	// entriesByHospital maps a hospital's name to a []entry, which is indexed by shard.
 	entriesByHospital sync.Map
-}
-
-type hospitalEntries struct {
-	byShard []entry
-	// isUsed is set by each use, and cleared by EvictUnused.
-	isUsed atomic.Bool
-}
-
-// entry holds one hospital's patients on one shard.
-type entry struct {
-	members atomic.Pointer[snapshot]
-
-	mutex sync.Mutex // guards pending and isFetching
-	// pending is the next fetch. It has not started, so a miss may share it.
-	pending    *refresh
-	isFetching bool
-}
-
-type refresh struct {
-	done chan struct{}
-	// err is written before done is closed.
-	err error
-}
-
-// waitForResult prefers the result to the end of ctx.
-func (refresh *refresh) waitForResult(ctx context.Context) error {
-	select {
-	case <-refresh.done:
-	case <-ctx.Done():
-	}
-	select {
-	case <-refresh.done:
-		return refresh.err
-	default:
-		return apierror.New(apierror.Unavailable, "the shard did not answer in time")
-	}
 }
 
 // NewCache returns an empty cache, whose fetches end with ctx.
 func NewCache(ctx context.Context, shardCount int, fetch FetchFunc) *Cache {
-	return &Cache{ctx: ctx, fetch: fetch, isShardDown: make([]atomic.Bool, shardCount)}
+	cache := &Cache{}
+	for shard := range uint32(shardCount) {
+		cache.fetchers = append(cache.fetchers, &shardFetcher{ctx: ctx, fetch: fetch, shard: shard, outage: make(chan struct{})})
+	}
+	return cache
 }
 
-// Prefetch fetches each of the hospitals' sets that has no cached member, and returns when done.
-// It skips the rest of a shard after an error, and returns at once if another Prefetch is running.
-//
-// Without it, a first round fetches every set within its join window. With 600 hospitals and 48
-// shards those fetches time out, and their patients sit the round out.
+// Prefetch starts to fetch each of the hospitals' sets that has no cached member, so that a first round need not wait for them.
 func (cache *Cache) Prefetch(hospitals []string) {
-	if !cache.isPrefetching.CompareAndSwap(false, true) {
-		return
-	}
-	defer cache.isPrefetching.Store(false)
-	cache.fetchMissing(hospitals)
-}
-
-// RetainHospital counts as a use of hospital's sets. If they are not cached, it fetches them in the background.
-func (cache *Cache) RetainHospital(hospital string) {
-	if _, wasCached := cache.useEntries(hospital); !wasCached {
-		go cache.fetchMissing([]string{hospital})
-	}
-}
-
-// EvictUnused removes the sets of each hospital that has had no use since the previous call.
-func (cache *Cache) EvictUnused() {
-	for hospital, entries := range cache.entriesByHospital.Range {
-		if !entries.(*hospitalEntries).isUsed.Swap(false) {
-			cache.entriesByHospital.Delete(hospital)
+	entriesByShard := make([][]*entry, len(cache.fetchers))
+	for _, hospital := range hospitals {
+		entries := cache.getEntries(hospital)
+		for shard := range entries {
+			if entries[shard].getMembers().IsEmpty() {
+				entriesByShard[shard] = append(entriesByShard[shard], &entries[shard])
+			}
 		}
 	}
-}
-
-// IsEmpty reports whether no hospital is cached.
-func (cache *Cache) IsEmpty() bool {
-	for range cache.entriesByHospital.Range {
-		return false
+	for shard, entries := range entriesByShard {
+		cache.fetchers[shard].requestPrefetch(entries)
 	}
-	return true
 }
 
-func (cache *Cache) fetchMissing(hospitals []string) {
-	var shards errgroup.Group
-	shards.SetLimit(parallelPrefetchCount)
-	for shard := range uint32(len(cache.isShardDown)) {
-		shards.Go(func() (err error) {
-			for index := 0; err == nil && index < len(hospitals); index++ {
-				if entry := &cache.getEntries(hospitals[index])[shard]; entry.members.Load().countMembers() == 0 {
-					ctx, cancel := context.WithTimeout(cache.ctx, probeTimeout)
-					err = cache.fetchEntry(ctx, hospitals[index], shard, entry)
-					cancel()
-				}
-			}
-			return err
-		})
-	}
-	_ = shards.Wait() // A miss fetches whatever is still missing.
-}
-
-// VerifyIndexes returns the members of indexes that hospital is known to have
-// enrolled, in their order; the result is indexes itself if that is all of them.
+// VerifyIndexes returns the members of the ascending indexes that hospital is known to have
+// enrolled; the result is indexes itself if that is all of them.
 // It omits a patient only if the patient's shard is unreachable. An index that
 // hospital did not enroll is an error with reason [apierror.UnknownPatient].
 func (cache *Cache) VerifyIndexes(ctx context.Context, hospital string, indexes []patient.Index) ([]patient.Index, error) {
 	entries := cache.getEntries(hospital)
-	misses := findMisses(entries, indexes)
-	if len(misses) == 0 {
-		return indexes, nil
-	}
-	unavailableShards, err := cache.resolveMisses(ctx, hospital, entries, misses, roundWaitTimeout)
+	_, misses, err := cache.resolveMisses(ctx, hospital, appendMisses(nil, entries, indexes), roundWaitTimeout)
 	if err != nil {
 		return nil, err
-	}
-	if len(unavailableShards) == 0 {
+	} else if len(misses) == 0 {
 		return indexes, nil
 	}
 	return slices.DeleteFunc(slices.Clone(indexes), func(index patient.Index) bool {
-		return !entries[patient.GetShard(index)].members.Load().containsIndex(index)
+		_, isMiss := slices.BinarySearch(misses, index)
+		return isMiss
 	}), nil
 }
 
 // VerifySet is like [Cache.VerifyIndexes], but returns the unreachable shards on
 // which set has unconfirmed members.
-func (cache *Cache) VerifySet(ctx context.Context, hospital string, set *patient.Set) (unavailableShards []uint32, err error) {
+func (cache *Cache) VerifySet(ctx context.Context, hospital string, set patient.PackedSet) (unavailableShards []uint32, err error) {
 	entries := cache.getEntries(hospital)
-	var misses []patient.Index
-	for shard, members := range patient.SplitSet(set) {
-		if int(shard) < len(entries) {
-			if cached := entries[shard].members.Load(); cached != nil {
-				members.AndNot(cached.set)
+	// A compressed set can have far more members than bytes, so only each shard's first miss is listed.
+	var buffer []patient.Index
+	listFirstMisses := func(skippedShards []uint32) (misses []patient.Index) {
+		for shard, members := range set.SplitByShard() {
+			if slices.Contains(skippedShards, shard) {
+				continue
+			}
+			for batch := range members.IterateBatches(&buffer) {
+				if found := appendMisses(nil, entries, batch); len(found) > 0 {
+					misses = append(misses, found[0])
+					break
+				}
 			}
 		}
-		if !members.IsEmpty() {
-			misses = append(misses, members.Minimum())
-		}
+		return misses
 	}
+	misses := listFirstMisses(nil)
 	if len(misses) == 0 {
 		return nil, nil
 	}
-	if unavailableShards, err = cache.resolveMisses(ctx, hospital, entries, misses, 2*fetchTimeout); err != nil {
+	if unavailableShards, _, err = cache.resolveMisses(ctx, hospital, misses, 2*fetchTimeout); err != nil {
 		return nil, err
 	}
-	// Each miss stood for its whole shard.
-	for _, miss := range misses {
-		if shard := patient.GetShard(miss); !slices.Contains(unavailableShards, shard) {
-			unknown := patient.SelectShard(set, shard)
-			if unknown.AndNot(entries[shard].members.Load().set); !unknown.IsEmpty() {
-				return nil, newUnknownPatientError(hospital, unknown.Minimum())
-			}
-		}
+	if misses = listFirstMisses(unavailableShards); len(misses) > 0 {
+		return nil, newUnknownPatientError(hospital, misses[0])
 	}
 	return unavailableShards, nil
 }
 
 func (cache *Cache) getEntries(hospital string) []entry {
-	entries, _ := cache.useEntries(hospital)
-	return entries
+	stored, found := cache.entriesByHospital.Load(hospital)
+	if !found {
+		added := make([]entry, len(cache.fetchers))
+		for shard := range added {
+			added[shard].hospital = hospital
+		}
+		stored, _ = cache.entriesByHospital.LoadOrStore(hospital, added)
+	}
+	return stored.([]entry)
 }
 
-func (cache *Cache) useEntries(hospital string) (byShard []entry, wasCached bool) {
-	stored, wasCached := cache.entriesByHospital.Load(hospital)
-	if !wasCached {
-		added := &hospitalEntries{byShard: make([]entry, len(cache.isShardDown))}
-		stored, wasCached = cache.entriesByHospital.LoadOrStore(hospital, added)
-	}
-	entries := stored.(*hospitalEntries)
-	if !entries.isUsed.Load() {
-		entries.isUsed.Store(true)
-	}
-	return entries.byShard, wasCached
-}
-
-// findMisses returns the members of indexes that are not cached.
-func findMisses(entries []entry, indexes []patient.Index) (misses []patient.Index) {
+// appendMisses appends the ascending indexes that are not cached.
+func appendMisses(misses []patient.Index, entries []entry, indexes []patient.Index) []patient.Index {
 	for len(indexes) > 0 {
-		shard, runLength := patient.GetShard(indexes[0]), 1
-		for runLength < len(indexes) && patient.GetShard(indexes[runLength]) == shard {
-			runLength++
-		}
-		var members *snapshot
+		shard := patient.GetShard(indexes[0])
+		count := sort.Search(len(indexes), func(position int) bool { return patient.GetShard(indexes[position]) > shard })
+		var members patient.PackedSet
 		if int(shard) < len(entries) {
-			members = entries[shard].members.Load()
+			members = entries[shard].getMembers()
 		}
-		misses, indexes = members.appendMisses(misses, indexes[:runLength]), indexes[runLength:]
+		misses, indexes = members.AppendMissing(misses, indexes[:count]), indexes[count:]
 	}
 	return misses
 }
 
-// resolveMisses refreshes the shards of misses in parallel, and fails if a
-// refreshed shard still lacks one of them. A refresh may first wait for the
-// previous one. A shard that is not refreshed within timeout is unavailable.
+// resolveMisses refreshes the shards of the ascending misses in parallel, and fails if a refreshed shard still lacks one
+// of them. A shard that is not refreshed within timeout is unavailable, and unconfirmed has its misses.
 func (cache *Cache) resolveMisses(
-	ctx context.Context, hospital string, entries []entry, misses []patient.Index, timeout time.Duration,
-) (unavailableShards []uint32, err error) {
-	refreshes := make([]*refresh, len(entries))
-	var isUnavailable [patient.MaxShardCount]bool
+	ctx context.Context, hospital string, misses []patient.Index, timeout time.Duration,
+) (unavailableShards []uint32, unconfirmed []patient.Index, err error) {
+	if len(misses) == 0 {
+		return nil, nil, nil
+	}
+	entries := cache.getEntries(hospital)
+	waits := make([]func(context.Context) error, len(entries))
 	for _, index := range misses {
-		switch shard := patient.GetShard(index); {
-		case int(shard) >= len(entries):
-			return nil, newUnknownPatientError(hospital, index)
-		case refreshes[shard] != nil || isUnavailable[shard]:
-		case cache.isShardDown[shard].Load():
-			isUnavailable[shard] = true
-		default:
-			refreshes[shard] = cache.requestRefresh(hospital, shard, &entries[shard])
+		if shard := patient.GetShard(index); int(shard) >= len(entries) {
+			return nil, nil, newUnknownPatientError(hospital, index)
+		} else if waits[shard] == nil {
+			waits[shard] = cache.fetchers[shard].requestRefresh(&entries[shard])
 		}
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for shard, refresh := range refreshes {
-		if refresh != nil {
-			err := refresh.waitForResult(waitCtx)
-			if ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
-			if isUnavailable[shard] = apierror.IsRetryable(err); err != nil && !isUnavailable[shard] {
-				return nil, err
-			}
+	for shard, waitForRefresh := range waits {
+		if waitForRefresh == nil {
+			continue
 		}
-		if isUnavailable[shard] {
+		switch err := waitForRefresh(waitCtx); {
+		case ctx.Err() != nil:
+			return nil, nil, ctx.Err()
+		case apierror.IsRetryable(err):
 			unavailableShards = append(unavailableShards, uint32(shard))
+		case err != nil:
+			return nil, nil, err
 		}
 	}
-	for _, index := range findMisses(entries, misses) {
-		if !isUnavailable[patient.GetShard(index)] {
-			return nil, newUnknownPatientError(hospital, index)
+	unconfirmed = appendMisses(nil, entries, misses)
+	for _, index := range unconfirmed {
+		if !slices.Contains(unavailableShards, patient.GetShard(index)) {
+			return nil, nil, newUnknownPatientError(hospital, index)
 		}
 	}
-	return unavailableShards, nil
+	return unavailableShards, unconfirmed, nil
 }
 
 func newUnknownPatientError(hospital string, index patient.Index) error {
@@ -284,73 +186,4 @@ func newUnknownPatientError(hospital string, index patient.Index) error {
 		return apierror.New(apierror.UnknownPatient, "patient index %d is not enrolled", index)
 	}
 	return apierror.New(apierror.UnknownPatient, "patient index %d is not enrolled by hospital %q", index, hospital)
-}
-
-// requestRefresh returns a refresh that starts after the call.
-func (cache *Cache) requestRefresh(hospital string, shard uint32, entry *entry) *refresh {
-	entry.mutex.Lock()
-	defer entry.mutex.Unlock()
-	if entry.pending == nil {
-		entry.pending = &refresh{done: make(chan struct{})}
-	}
-	if !entry.isFetching {
-		entry.isFetching = true
-		go cache.runRefreshes(hospital, shard, entry)
-	}
-	return entry.pending
-}
-
-func (cache *Cache) runRefreshes(hospital string, shard uint32, entry *entry) {
-	for {
-		entry.mutex.Lock()
-		current := entry.pending
-		entry.pending, entry.isFetching = nil, current != nil
-		entry.mutex.Unlock()
-		if current == nil {
-			return
-		}
-		startTime := time.Now()
-		current.err = cache.refreshUnlessDown(hospital, shard, entry)
-		close(current.done)
-		time.Sleep(minFetchInterval - time.Since(startTime))
-	}
-}
-
-func (cache *Cache) refreshUnlessDown(hospital string, shard uint32, entry *entry) error {
-	isDown := &cache.isShardDown[shard]
-	if isDown.Load() {
-		return apierror.New(apierror.Unavailable, "shard %d is unreachable", shard)
-	}
-	ctx, cancel := context.WithTimeout(cache.ctx, fetchTimeout)
-	defer cancel()
-	err := cache.fetchEntry(ctx, hospital, shard, entry)
-	if apierror.IsRetryable(err) && isDown.CompareAndSwap(false, true) {
-		go func() {
-			defer isDown.Store(false)
-			// Any other error reaches the caller of the next refresh.
-			_ = transport.Retry(cache.ctx, transport.RetryPolicy{AttemptTimeout: probeTimeout}, func(ctx context.Context) error {
-				return cache.fetchEntry(ctx, hospital, shard, entry)
-			})
-		}()
-	}
-	return err
-}
-
-func (cache *Cache) fetchEntry(ctx context.Context, hospital string, shard uint32, entry *entry) error {
-	knownCount := entry.members.Load().countMembers()
-	response, err := cache.fetch(ctx, &pomonav1.GetEnrollmentRequest{Shard: shard, Hospital: hospital, KnownPatientCount: knownCount})
-	if err != nil {
-		return err
-	}
-	set, err := patient.DecodeSet(response.GetPatientSet())
-	if err != nil {
-		return fmt.Errorf("enrollment of shard %d: %w", shard, err)
-	}
-	fetched := newSnapshot(set)
-	for {
-		cached := entry.members.Load()
-		if (cached != nil && cached.countMembers() >= fetched.countMembers()) || entry.members.CompareAndSwap(cached, fetched) {
-			return nil
-		}
-	}
 }

@@ -2,7 +2,7 @@ package enrollment
 
 import (
 	"context"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -17,11 +17,16 @@ import (
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
-const shardCount = 4
+const (
+	shardCount      = 4
+	refusedHospital = "refused"
+)
 
-// fakeLedger has one hospital's patients. A fetch reads them, and answers latency later.
+// fakeLedger has the same patients for every hospital. A fetch reads them, and answers latency later.
 type fakeLedger struct {
 	latency time.Duration
+	// maxFurtherCount is the number of further_hospitals that a fetch answers.
+	maxFurtherCount int
 
 	mutex        sync.Mutex // guards the fields below
 	enrolled     *patient.Set
@@ -46,7 +51,13 @@ func (ledger *fakeLedger) fetchEnrollment(
 		if response.PatientCount = members.GetCardinality(); response.PatientCount != request.KnownPatientCount {
 			response.PatientSet = patient.EncodeSet(members)
 		}
+		for range min(len(request.FurtherHospitals), ledger.maxFurtherCount) {
+			response.FurtherPatientSets = append(response.FurtherPatientSets, patient.EncodeSet(members))
+		}
 	})
+	if request.Hospital == refusedHospital {
+		return nil, apierror.New(apierror.InvalidArgument, "hospital is not in the manifest")
+	}
 	if isDown {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -56,7 +67,6 @@ func (ledger *fakeLedger) fetchEnrollment(
 }
 
 func TestVerifyAcceptsExactlyTheEnrolledPatients(t *testing.T) {
-	// Slots of both magnitudes give both dense and sparse snapshots.
 	drawIndex := rapid.Custom(func(t *rapid.T) patient.Index {
 		return patient.MakeIndex(rapid.Uint32Range(0, shardCount).Draw(t, "shard"),
 			rapid.OneOf(rapid.Uint32Range(0, 70), rapid.Uint32Range(0, 70_000)).Draw(t, "slot"))
@@ -73,7 +83,7 @@ func TestVerifyAcceptsExactlyTheEnrolledPatients(t *testing.T) {
 		ledger := &fakeLedger{enrolled: enrolled}
 		verified, listError := NewCache(t.Context(), shardCount, ledger.fetchEnrollment).VerifyIndexes(t.Context(),
 			"north", named.ToArray())
-		_, setError := NewCache(t.Context(), shardCount, ledger.fetchEnrollment).VerifySet(t.Context(), "north", named)
+		_, setError := NewCache(t.Context(), shardCount, ledger.fetchEnrollment).VerifySet(t.Context(), "north", patient.PackSet(named))
 		if apierror.GetReason(listError) != expectedReason || apierror.GetReason(setError) != expectedReason ||
 			(expectedReason == 0 && !slices.Equal(verified, named.ToArray())) {
 			t.Fatalf("verified %v with errors %v and %v, expected reason %v", verified, listError, setError, expectedReason)
@@ -127,7 +137,7 @@ func TestUnreachableShardIsAwaitedOnce(t *testing.T) {
 		checkVerification(indexes[:1], roundWaitTimeout)
 		time.Sleep(time.Minute)
 		checkVerification(indexes[:1], 0)
-		if shards, err := cache.VerifySet(t.Context(), "north", patient.NewSet(indexes...)); err != nil ||
+		if shards, err := cache.VerifySet(t.Context(), "north", patient.PackSet(patient.NewSet(indexes...))); err != nil ||
 			!slices.Equal(shards, []uint32{1}) {
 			t.Errorf("unavailable shards are %v with error %v, expected [1]", shards, err)
 		}
@@ -137,66 +147,57 @@ func TestUnreachableShardIsAwaitedOnce(t *testing.T) {
 	})
 }
 
-func BenchmarkVerifyIndexes(b *testing.B) {
-	const slotCount, listLength = 3_500_000, 2000
-	for name, slotsPerMember := range map[string]int{"dense": 60, "sparse": 600} {
-		b.Run(name, func(b *testing.B) {
-			ledger := &fakeLedger{enrolled: patient.NewSet()}
-			for range shardCount * slotCount / slotsPerMember {
-				ledger.enrolled.Add(patient.MakeIndex(rand.Uint32N(shardCount), rand.Uint32N(slotCount)))
-			}
-			members := ledger.enrolled.ToArray()
-			rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-			lists := slices.Collect(slices.Chunk(members[:len(members)/listLength*listLength], listLength))
-			for _, list := range lists {
-				slices.Sort(list)
-			}
-			cache := NewCache(b.Context(), shardCount, ledger.fetchEnrollment)
-			for iteration := 0; b.Loop(); iteration++ {
-				if _, err := cache.VerifyIndexes(b.Context(), "north", lists[iteration%len(lists)]); err != nil {
-					b.Fatal(err)
+func listHospitals(count int) (names []string) {
+	for number := range count {
+		names = append(names, fmt.Sprint("hospital-", number))
+	}
+	return names
+}
+
+func TestPrefetchSharesFetchesAndOutlastsAnOutage(t *testing.T) {
+	// A ledger of version 3 answers no further hospital.
+	for maxFurtherCount, expectedCount := range map[int]int{0: 600, 99: 6, MaxFurtherHospitalCount: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			indexes := []patient.Index{patient.MakeIndex(0, 5), patient.MakeIndex(1, 0), patient.MakeIndex(2, 7), patient.MakeIndex(3, 1)}
+			ledger := &fakeLedger{enrolled: patient.NewSet(indexes...), maxFurtherCount: maxFurtherCount, isShard1Down: true}
+			cache, hospitals := NewCache(t.Context(), shardCount, ledger.fetchEnrollment), listHospitals(600)
+			cache.Prefetch(hospitals)
+			time.Sleep(time.Second)
+			ledger.update(func() { ledger.isShard1Down = false })
+			time.Sleep(time.Minute)
+			cache.Prefetch(hospitals)
+			for _, hospital := range hospitals {
+				if verified, err := cache.VerifyIndexes(t.Context(), hospital, indexes); err != nil || !slices.Equal(verified, indexes) {
+					t.Fatalf("verified %v of %s with error %v, expected all", verified, hospital, err)
 				}
 			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/listLength, "ns/index")
+			if time.Sleep(time.Minute); ledger.fetchCount != shardCount*expectedCount+1 {
+				t.Errorf("fetchCount is %d, expected %d for each shard and one that failed", ledger.fetchCount, expectedCount)
+			}
 		})
 	}
 }
 
-func TestPrefetchSparesLaterFetches(t *testing.T) {
+func TestMissPrecedesPrefetchesAndIgnoresTheirErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		indexes := []patient.Index{patient.MakeIndex(0, 5), patient.MakeIndex(2, 7), patient.MakeIndex(3, 1)}
-		ledger := &fakeLedger{enrolled: patient.NewSet(indexes...), isShard1Down: true}
-		cache := NewCache(t.Context(), shardCount, ledger.fetchEnrollment)
-		cache.Prefetch([]string{"north", "south"})
-		cache.Prefetch([]string{"north", "south"})
-		verified, err := cache.VerifyIndexes(t.Context(), "south", indexes)
-		// Each pass tries the unreachable shard once.
-		if expectedCount := 2*3 + 2; err != nil || !slices.Equal(verified, indexes) || ledger.fetchCount != expectedCount {
-			t.Errorf("verified %v with error %v after %d fetches, expected all after %d", verified, err, ledger.fetchCount, expectedCount)
-		}
-	})
-}
-
-func TestOnlyUnusedHospitalsAreEvicted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ledger := &fakeLedger{enrolled: patient.NewSet(0)}
-		cache := NewCache(t.Context(), shardCount, ledger.fetchEnrollment)
-		cache.Prefetch([]string{"north", "south"})
-		for range 2 {
-			cache.RetainHospital("north")
-			cache.EvictUnused()
-		}
-		for hospital, expectedCount := range map[string]int{"north": 0, "south": shardCount} {
-			ledger.fetchCount = 0
-			cache.RetainHospital(hospital)
-			if synctest.Wait(); ledger.fetchCount != expectedCount {
-				t.Errorf("fetchCount of %s is %d, expected %d", hospital, ledger.fetchCount, expectedCount)
+		ledger := &fakeLedger{latency: 100 * time.Millisecond, enrolled: patient.NewSet(0), maxFurtherCount: 1}
+		cache, hospitals := NewCache(t.Context(), shardCount, ledger.fetchEnrollment), listHospitals(600)
+		cache.Prefetch(hospitals)
+		synctest.Wait()
+		var running sync.WaitGroup
+		running.Go(func() {
+			if _, err := cache.VerifyIndexes(t.Context(), refusedHospital, []patient.Index{0}); apierror.GetReason(err) != apierror.InvalidArgument {
+				t.Errorf("error is %v, expected the ledger's refusal", err)
 			}
+		})
+		synctest.Wait()
+		startTime := time.Now()
+		// The fetch in flight has asked for this hospital, and leaves it unanswered.
+		verified, err := cache.VerifyIndexes(t.Context(), hospitals[100], []patient.Index{0})
+		if duration := time.Since(startTime); err != nil || len(verified) != 1 || duration != 2*ledger.latency {
+			t.Errorf("verified %v with error %v in %v, expected the patient after two fetches", verified, err, duration)
 		}
-		for _, isEmptyExpected := range []bool{false, true} {
-			if cache.EvictUnused(); cache.IsEmpty() != isEmptyExpected {
-				t.Errorf("IsEmpty is %t, expected %t", cache.IsEmpty(), isEmptyExpected)
-			}
-		}
+		running.Wait()
+		time.Sleep(time.Hour)
 	})
 }

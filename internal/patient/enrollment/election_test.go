@@ -26,7 +26,7 @@ func TestUncachedSetIsVerifiedAcrossAnElection(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 			defer cancel()
 			var err error
-			if shards, err = cache.VerifySet(ctx, "north", patient.NewSet(0)); err != nil {
+			if shards, err = cache.VerifySet(ctx, "north", patient.PackSet(patient.NewSet(0))); err != nil {
 				t.Fatal(err)
 			}
 			time.Sleep(probeTimeout)

@@ -63,7 +63,10 @@ func (header *header) joinQuotedCells(row rawRow, encoding identity.TokenEncodin
 // checkRowBounds refuses a row that may contain other rows, or whose cells do not fit the header.
 func (header *header) checkRowBounds(row rawRow, encoding identity.TokenEncoding) error {
 	fields, delimiter := row.fields, string(rune(header.delimiter))
-	multilineIndex := slices.IndexFunc(fields, func(field string) bool { return strings.Contains(field, "\n") })
+	multilineIndex := -1
+	if row.hasQuotedField {
+		multilineIndex = slices.IndexFunc(fields, func(field string) bool { return strings.Contains(field, "\n") })
+	}
 	if multilineIndex >= 0 || len(fields) < len(header.names) {
 		for index, field := range fields {
 			// If the cell's quote is literal text, another row starts at its first line end, and the row's own token may
@@ -112,6 +115,9 @@ func (header *header) checkTokenPosition(row rawRow, encoding identity.TokenEnco
 	if surplusCount := len(fields) - header.fieldCount; surplusCount > 0 && index >= 2 &&
 		slices.ContainsFunc(fields[index+1:index+1+surplusCount], hasToken) {
 		return header.newSurplusError(row)
+	}
+	if !row.hasQuotedField {
+		return nil
 	}
 	joinedIndex := slices.IndexFunc(fields, header.containsDelimiter)
 	if joinedIndex < 0 {

@@ -2,6 +2,7 @@ package tokenfile
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -90,8 +91,8 @@ func findHeader(lines []string, options Options) (*header, error) {
 	if containsToken(lines[len(lines)-1], options.Encoding) {
 		cause = fmt.Sprintf("line %d has a token, but no header above it", len(lines))
 	}
-	return nil, fmt.Errorf("%s has a column named %q: add a header, close its quotes, or name the column with --column",
-		cause, options.TokenColumn)
+	return nil, fmt.Errorf("%s has a column named %q: add a header, close its quotes, or name the column with %s",
+		cause, options.TokenColumn, cmp.Or(options.tokenColumnFlag, "--column"))
 }
 
 // isRepeatedBy reports whether fields are the header itself, which recurs in concatenated exports.

@@ -30,6 +30,8 @@ type rawRow struct {
 	// hasOpenQuote is true if the input ends inside the last cell's quotes.
 	hasOpenQuote bool
 	hasLineEnd   bool
+	// hasQuotedField is false only if no cell contains a delimiter or a line end.
+	hasQuotedField bool
 }
 
 // isValidRow reports whether row is valid RFC 4180.
@@ -54,20 +56,32 @@ func (reader *rowReader) readRow() (rawRow, error) {
 	if err != nil {
 		return rawRow{}, err
 	}
-	reader.row.fields, reader.row.hasOpenQuote = reader.row.fields[:0], false
+	fields, delimiter := reader.row.fields[:0], reader.delimiter
+	reader.row.hasOpenQuote, reader.row.hasQuotedField = false, false
 	for hasNext := true; hasNext; {
-		var field string
-		field, rest, hasNext = strings.Cut(rest, string(rune(reader.delimiter)))
-		if reader.delimiter != '\t' {
+		field, end := rest, 0
+		// Most cells are so short that a call of IndexByte costs more than this loop.
+		for end < len(rest) && rest[end] != delimiter {
+			end++
+		}
+		if end < len(rest) {
+			field, rest = rest[:end], rest[end+1:]
+		} else {
+			rest, hasNext = "", false
+		}
+		// Most cells start with a printable ASCII character, and need no decoding.
+		if delimiter != '\t' && field != "" && (field[0] <= ' ' || field[0] > '~') {
 			field = strings.TrimLeftFunc(field, unicode.IsSpace)
 		}
-		if strings.HasPrefix(field, `"`) {
+		if field != "" && field[0] == '"' {
+			reader.row.hasQuotedField = true
 			if field, rest, hasNext, err = reader.readQuotedField(field, rest, hasNext); err != nil {
 				return rawRow{}, err
 			}
 		}
-		reader.row.fields = append(reader.row.fields, field)
+		fields = append(fields, field)
 	}
+	reader.row.fields = fields
 	return reader.row, nil
 }
 

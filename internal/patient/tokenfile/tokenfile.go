@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -49,6 +50,8 @@ type Options struct {
 	PersonColumn string
 	// IgnoredColumns names the other columns that may hold data in an enrollment. A name that the file lacks has no effect.
 	IgnoredColumns []string
+	// tokenColumnFlag is the flag that an error suggests, if that is not --column.
+	tokenColumnFlag string
 }
 
 // Row is one row that is not blank. A repeated token yields one Row each time.
@@ -89,6 +92,17 @@ func Validate(input io.Reader, options Options, visit func(Row) error) error {
 // Scan calls visit for each row in order, and stops at visit's first error. After an invalid row or data in an undeclared
 // column, it calls visit no more, and reads on to report the others. A file without rows is an error.
 func Scan(input io.Reader, options Options, visit func(Row) error) error {
+	return scanRows(input, options, readInOrder, func(*header) (rowVisitor, error) {
+		return func(row Row, _ rawRow) error { return visit(row) }, nil
+	})
+}
+
+type rowVisitor func(Row, rawRow) error
+
+// scanRows is Scan with a visitor that depends on the header.
+func scanRows(
+	input io.Reader, options Options, iterateRows func(func() (rawRow, error)) iter.Seq2[rawRow, error], newVisitor func(*header) (rowVisitor, error),
+) error {
 	options.TokenColumn = cmp.Or(options.TokenColumn, DefaultTokenColumn)
 	if normalizeName(options.TokenColumn) == "" {
 		return fmt.Errorf("column name is %q, expected a letter or a digit", options.TokenColumn)
@@ -103,13 +117,19 @@ func Scan(input io.Reader, options Options, visit func(Row) error) error {
 	if err != nil {
 		return err
 	}
+	visit, err := newVisitor(header)
+	if err != nil {
+		return err
+	}
 	table := io.MultiReader(strings.NewReader(strings.Join(lines[header.firstLine-1:], "")), buffered)
 	reader := rowReader{input: bufio.NewReader(table), delimiter: header.delimiter, lineCount: header.firstLine - 1}
 	var problems Problems
-	hasRow, hasDataByIndex := false, map[int]bool{}
-	for line := header.firstLine; ; {
+	hasRow, hasDataByIndex, line := false, map[int]bool{}, header.firstLine
+	readRow := func() (rawRow, error) {
 		limiter.byteCount = 0
-		raw, err := reader.readRow()
+		return reader.readRow()
+	}
+	for raw, err := range iterateRows(readRow) {
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
@@ -132,7 +152,7 @@ func Scan(input io.Reader, options Options, visit func(Row) error) error {
 			}
 		}
 		if row.Line, hasRow = line, true; problems.count == 0 && len(hasDataByIndex) == 0 {
-			if err := visit(row); err != nil {
+			if err := visit(row, raw); err != nil {
 				return err
 			}
 		}
@@ -211,10 +231,13 @@ func (lineEndNormalizer) Transform(destination, source []byte, isAtEOF bool) (wr
 	if readCount == len(destination) && readCount < len(source) {
 		err = transform.ErrShortDst
 	}
-	for index, character := range source[:readCount] {
-		if character == '\r' && (index+1 == len(source) || source[index+1] != '\n') {
+	for index := 0; ; index++ {
+		offset := bytes.IndexByte(source[index:readCount], '\r')
+		if offset < 0 {
+			return readCount, readCount, err
+		}
+		if index += offset; index+1 == len(source) || source[index+1] != '\n' {
 			destination[index] = '\n'
 		}
 	}
-	return readCount, readCount, err
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
 )
@@ -69,7 +68,7 @@ func (codec *Codec) decodeSum(buffer []float64, vector []uint32, isDithered bool
 	if err := codec.checkVectorLength(vector); err != nil {
 		return Sum{}, err
 	}
-	values := slices.Grow(buffer[:0], len(vector))[:len(vector)]
+	values := kernel.GrowVector(buffer[:0], len(vector))[:len(vector)]
 	step := parameters.ClipNorm / codec.unitsPerClipNorm
 	kernel.DequantizeValues(values, vector, step)
 	if isDithered {

@@ -244,12 +244,12 @@ func (parameters Parameters) ComputeEffectiveNoiseMultiplier(honestSurvivorCount
 // maxUploadRoundingShare bounds the variance that rounding an upload adds, relative to that of the privacy noise.
 const maxUploadRoundingShare = 0.002
 
-// SelectUploadBitWidth returns the smallest of 16, 24 and 32 to which a client can round its masked coordinates
+// SelectUploadBitWidth returns the smallest of 12 to 16, 24 and 32 to which a client can round its masked coordinates
 // while adding less than maxUploadRoundingShare. Each survivor adds one noise value and one rounding error to a
 // coordinate of the sum, so the share is the same for every number of survivors.
 func (parameters Parameters) SelectUploadBitWidth() int {
 	noiseVariance := float64(parameters.Sigma) * float64(parameters.Sigma)
-	for _, bitWidth := range [...]int{16, 24} {
+	for _, bitWidth := range [...]int{12, 13, 14, 15, 16, 24} {
 		// This is the variance of rounding a uniform integer to a multiple of unit, ties to even.
 		if unit := math.Ldexp(1, 32-bitWidth); (unit*unit+2)/12 < maxUploadRoundingShare*noiseVariance {
 			return bitWidth

@@ -171,8 +171,10 @@ func TestCanonicalBytesCoverEveryField(t *testing.T) {
 }
 
 func TestUploadBitWidthAddsLessThanItsShareOfVariance(t *testing.T) {
-	// The thresholds are 2^8 and 2^16, over the root of 12 * 0.002.
-	for sigma, expected := range map[uint32]int{16: 32, 1652: 32, 1653: 24, 423_033: 24, 423_034: 16, 1 << 27: 16} {
+	// The thresholds are 2^8, and 2^16 to 2^20, over the root of 12 * 0.002.
+	for sigma, expected := range map[uint32]int{
+		16: 32, 1652: 32, 1653: 24, 423_033: 24, 423_034: 16, 846_066: 16, 846_067: 15, 6_768_528: 13, 6_768_529: 12, 1 << 27: 12,
+	} {
 		if bitWidth := (Parameters{Sigma: sigma}).SelectUploadBitWidth(); bitWidth != expected {
 			t.Errorf("Sigma %d: bitWidth is %d, expected %d", sigma, bitWidth, expected)
 		}

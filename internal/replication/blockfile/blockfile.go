@@ -147,9 +147,14 @@ func (file file) Truncate(size int64) error {
 func (file file) Sync() error { return file.SyncData() }
 
 // ReadRange reads the blocks that cover the offsets in [start, end), and returns the offset of the first.
-func ReadRange(file File, blockBytes int, start, end int64) (data []byte, dataOffset int64, err error) {
+// It reuses buffer, which is nil or an earlier result, if that has the capacity.
+func ReadRange(file File, blockBytes int, start, end int64, buffer []byte) (data []byte, dataOffset int64, err error) {
 	dataOffset = start - start%int64(blockBytes)
-	data = Allocate(RoundUp(int(end-dataOffset), blockBytes))
+	if length := RoundUp(int(end-dataOffset), blockBytes); cap(buffer) >= length {
+		data = buffer[:length]
+	} else {
+		data = Allocate(length)
+	}
 	if length, err := file.ReadAt(data, dataOffset); length < len(data) {
 		return nil, 0, err
 	}

@@ -29,16 +29,21 @@ const (
 	// The kinds below need cluster version 4. frameHeartbeats holds a list of byte strings, which are the heartbeats and
 	// heartbeat responses of all groups in one write.
 	frameHeartbeats
-	// frameSpreadLevel holds the argument of [Network.SendPings].
+	// frameSpreadLevel holds [Load.SpreadLevel].
 	frameSpreadLevel
+	// frameCatchingUp has no payload, and stands for [Load.IsCatchingUp].
+	frameCatchingUp
+	// frameSteal holds [Load.StealPercent].
+	frameSteal
 )
 
 type frame struct {
-	kind        frameKind
-	message     *wire.Message
-	timestamp   time.Duration
-	heartbeats  []*wire.Message
-	spreadLevel int
+	kind         frameKind
+	message      *wire.Message
+	timestamp    time.Duration
+	heartbeats   []*wire.Message
+	spreadLevel  int
+	stealPercent int
 }
 
 func (frame frame) estimateSize() int {
@@ -64,6 +69,8 @@ func appendFrame(buffer []byte, frame frame) []byte {
 		}
 	case frameSpreadLevel:
 		buffer = wire.AppendIntegers(buffer, uint64(frame.spreadLevel))
+	case frameSteal:
+		buffer = wire.AppendIntegers(buffer, uint64(frame.stealPercent))
 	case framePing, framePong:
 		buffer = wire.AppendIntegers(buffer, uint64(frame.timestamp))
 	}
@@ -83,7 +90,7 @@ func readFrame(reader io.Reader, from, to uint64) (frame, error) {
 		return frame{}, err
 	}
 	result, length := frame{kind: frameKind(header[0])}, binary.BigEndian.Uint32(header[1:])
-	if result.kind > frameSpreadLevel || length > maxFrameBytes {
+	if result.kind > frameSteal || length > maxFrameBytes {
 		return frame{}, fmt.Errorf("%w: frame has kind %d and length %d", wire.ErrMalformed, result.kind, length)
 	}
 	payload := make([]byte, length)
@@ -107,6 +114,8 @@ func readFrame(reader io.Reader, from, to uint64) (frame, error) {
 		}
 	case frameSpreadLevel:
 		result.spreadLevel = int(decoder.ReadBounded("spread level", math.MaxUint8))
+	case frameSteal:
+		result.stealPercent = int(decoder.ReadBounded("steal percent", 100))
 	case framePing, framePong:
 		result.timestamp = time.Duration(decoder.ReadBounded("timestamp", math.MaxInt64))
 	}

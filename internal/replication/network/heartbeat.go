@@ -9,6 +9,21 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
+// Load is what a node tells its peers for their choice of leaders.
+type Load struct {
+	SpreadLevel int
+	// IsCatchingUp is true while any of the node's replicas is catching up.
+	IsCatchingUp bool
+	// StealPercent is the part of the CPU time that the node's machine asks for and does not get.
+	StealPercent int
+}
+
+// catchUpLifetime is how long a peer's frameCatchingUp counts.
+const catchUpLifetime = 3 * PingInterval
+
+// stealLifetime is how long a peer's frameSteal counts. A peer without steal time sends none.
+const stealLifetime = 2 * time.Second
+
 // spreadLevelLifetime is how long a peer's frameSpreadLevel counts. A peer at level zero sends none.
 const spreadLevelLifetime = 2 * time.Second
 
@@ -39,6 +54,40 @@ func (network *Network) recordSpreadLevel(nodeID uint64, level int) {
 	if peer := network.peers[nodeID]; peer != nil {
 		peer.spreadLevel, peer.spreadEndTime = level, time.Now().Add(spreadLevelLifetime)
 	}
+}
+
+func (network *Network) recordCatchUp(nodeID uint64) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if peer := network.peers[nodeID]; peer != nil {
+		peer.catchUpEndTime = time.Now().Add(catchUpLifetime)
+	}
+}
+
+// IsCatchingUp reports whether nodeID has recently passed [Load.IsCatchingUp] to [Network.SendPings].
+func (network *Network) IsCatchingUp(nodeID uint64) bool {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	peer := network.peers[nodeID]
+	return peer != nil && time.Now().Before(peer.catchUpEndTime)
+}
+
+func (network *Network) recordSteal(nodeID uint64, percent int) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if peer := network.peers[nodeID]; peer != nil {
+		peer.stealPercent, peer.stealEndTime = percent, time.Now().Add(stealLifetime)
+	}
+}
+
+// GetStealPercent returns the [Load.StealPercent] that nodeID has recently passed to [Network.SendPings], or zero.
+func (network *Network) GetStealPercent(nodeID uint64) int {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if peer := network.peers[nodeID]; peer != nil && time.Now().Before(peer.stealEndTime) {
+		return peer.stealPercent
+	}
+	return 0
 }
 
 func (peer *peer) getSpreadLevel() int {

@@ -20,7 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pomona-consortium/pomona/internal/replication/latency"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
@@ -77,12 +76,15 @@ type Network struct {
 type peer struct {
 	control, bulk, snapshot *sender
 	cancel                  context.CancelFunc
-	roundTrip               *latency.Estimator
+	roundTrip               *latencyEstimator
 	// idlePingCount counts the pings since the peer was last used. It is guarded by the network's mutex.
 	idlePingCount int
-	// spreadLevel counts until spreadEndTime. Both are guarded by the network's mutex.
-	spreadLevel   int
-	spreadEndTime time.Time
+	// spreadLevel counts until spreadEndTime, and the peer is catching up until catchUpEndTime. The network's mutex guards them.
+	spreadLevel                   int
+	spreadEndTime, catchUpEndTime time.Time
+	// stealPercent counts until stealEndTime. The network's mutex guards both.
+	stealPercent int
+	stealEndTime time.Time
 }
 
 // New returns a network that dials peers on demand.
@@ -116,7 +118,7 @@ func (network *Network) getPeer(nodeID uint64) *peer {
 		}
 		found = &peer{
 			control: startSender(16<<20, true), bulk: startSender(128<<20, false), snapshot: startSender(64<<20, false),
-			cancel: cancel, roundTrip: latency.NewEstimator(time.Now()),
+			cancel: cancel, roundTrip: newLatencyEstimator(time.Now()),
 		}
 		network.peers[nodeID] = found
 	}
@@ -169,7 +171,7 @@ func (network *Network) Flush() {
 // GetRoundTrip returns the recent round trip time to nodeID, which grows while
 // the node does not answer.
 func (network *Network) GetRoundTrip(nodeID uint64) time.Duration {
-	return network.getPeer(nodeID).roundTrip.GetEstimate(time.Now())
+	return network.getPeer(nodeID).roundTrip.getEstimate(time.Now())
 }
 
 // IsStopped reports whether the process of nodeID appears to have ended: it has no connection to this node, and the last
@@ -193,9 +195,9 @@ func (network *Network) addInboundCount(nodeID uint64, count int) {
 func (network *Network) GetSentMessageCount() uint64 { return network.sentMessageCount.Load() }
 
 // SendPings queues a ping for each peer until the next Flush, so that it shares the write of the heartbeats. It also tells
-// the peers this node's spreadLevel.
-func (network *Network) SendPings(spreadLevel int) {
-	sendsLevel := spreadLevel > 0 && network.hasFourthVersion()
+// the peers this node's load.
+func (network *Network) SendPings(load Load) {
+	sendsLoad := load != Load{} && network.hasFourthVersion()
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	for nodeID, peer := range network.peers {
@@ -205,8 +207,14 @@ func (network *Network) SendPings(spreadLevel int) {
 			continue
 		}
 		network.enqueueFrame(peer.control, frame{kind: framePing, timestamp: time.Since(network.startTime)})
-		if sendsLevel {
-			network.enqueueFrame(peer.control, frame{kind: frameSpreadLevel, spreadLevel: spreadLevel})
+		if sendsLoad && load.SpreadLevel > 0 {
+			network.enqueueFrame(peer.control, frame{kind: frameSpreadLevel, spreadLevel: load.SpreadLevel})
+		}
+		if sendsLoad && load.IsCatchingUp {
+			network.enqueueFrame(peer.control, frame{kind: frameCatchingUp})
+		}
+		if sendsLoad && load.StealPercent > 0 {
+			network.enqueueFrame(peer.control, frame{kind: frameSteal, stealPercent: load.StealPercent})
 		}
 	}
 }
@@ -225,6 +233,6 @@ func (network *Network) handlePing(from uint64, received frame) {
 		peer.control.enqueue(frame{kind: framePong, timestamp: received.timestamp})
 		peer.control.flush()
 	} else if roundTrip := time.Since(network.startTime) - received.timestamp; roundTrip >= 0 {
-		peer.roundTrip.AddSample(time.Now(), roundTrip)
+		peer.roundTrip.addSample(time.Now(), roundTrip)
 	}
 }

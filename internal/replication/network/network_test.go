@@ -178,11 +178,12 @@ func TestSpreadLevelReachesThePeer(t *testing.T) {
 	// A node knows only the peers that it has used.
 	sender.GetRoundTrip(2)
 	receiver.GetRoundTrip(1)
-	for deadline := time.Now().Add(time.Minute); receiver.GetSpreadLevel(1) != 2 || receiver.GetHighestSpreadLevel() != 2; {
+	for deadline := time.Now().Add(time.Minute); receiver.GetSpreadLevel(1) != 2 || receiver.GetHighestSpreadLevel() != 2 ||
+		!receiver.IsCatchingUp(1) || receiver.GetStealPercent(1) != 40; {
 		if time.Now().After(deadline) {
 			t.Fatalf("the level of node 1 is %d, expected 2", receiver.GetSpreadLevel(1))
 		}
-		sender.SendPings(2)
+		sender.SendPings(Load{SpreadLevel: 2, IsCatchingUp: true, StealPercent: 40})
 		sender.Flush()
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -203,6 +204,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(appendFrame(nil, frame{kind: framePing, timestamp: time.Hour}))
 	f.Add(appendFrame(nil, frame{kind: frameMessage, message: makeRaftMessage(3, raftpb.MsgVote)}))
 	f.Add(appendFrame(nil, frame{kind: frameHeartbeats, heartbeats: []*wire.Message{makeRaftMessage(3, raftpb.MsgHeartbeat)}}))
+	f.Add(appendFrame(nil, frame{kind: frameSteal, stealPercent: 40}))
 	f.Add(appendFrame(nil, frame{kind: frameSpreadLevel, spreadLevel: 2}))
 	f.Add([]byte{byte(frameMessage), 0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {

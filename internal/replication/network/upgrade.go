@@ -152,6 +152,10 @@ func (network *Network) readConnection(connection net.Conn, from uint64) error {
 			messages = append(messages, frame.message)
 		case frameHeartbeats:
 			messages = append(messages, frame.heartbeats...)
+		case frameSteal:
+			network.recordSteal(from, frame.stealPercent)
+		case frameCatchingUp:
+			network.recordCatchUp(from)
 		case frameSpreadLevel:
 			network.recordSpreadLevel(from, frame.spreadLevel)
 		case framePing, framePong:

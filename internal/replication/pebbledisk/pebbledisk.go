@@ -39,21 +39,27 @@ type Disk struct {
 // Open opens or creates the store in directory.
 //
 // reportFatal receives the failures that Pebble cannot return to a caller: a
-// full disk, a failed log write, and errors in background work. Pebble must not
-// continue after any of them, so the goroutine that met one, and any call
-// that depends on it, blocks until the process exits.
+// full disk, a failed log write, errors in background work, and errors of Open
+// once that work may have started. Pebble must not continue after any of them, so
+// the goroutine that met one, and any call that depends on it, blocks until the
+// process exits.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal func(error)) (*Disk, error) {
 	fileSystem = listingFileSystem{fileSystem}
 	events := eventLogger{logger: logger, reportFatal: reportFatal}
+	opening := &openingFileSystem{
+		FS:     tableFileSystem{vfs.OnDiskFull(fileSystem, func() { events.Fatalf("no space left on device") })},
+		events: events,
+	}
 	cache := newBlockCache()
 	defer cache.Unref()
 	options := &pebble.Options{
-		FS:                 tableFileSystem{vfs.OnDiskFull(fileSystem, func() { events.Fatalf("no space left on device") })},
+		FS:                 opening,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger:             events,
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a failed compaction without a pause, and keep writing to a damaged directory.
 			BackgroundError: func(err error) { events.Fatalf("background work failed: %v", err) },
+			FlushBegin:      func(pebble.FlushInfo) { opening.isFlushStarted.Store(true) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				reportFatal(fmt.Errorf("%w in %s", storage.ErrCorrupt, info.Path))
 			},
@@ -101,6 +107,7 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	if err != nil {
 		return nil, redactError(err)
 	}
+	opening.isOpen.Store(true)
 	options.EnsureDefaults()
 	disk := &Disk{reader: reader{database, cache}, database: database, options: options, directory: directory}
 	if err := disk.removeUningestedTables(); err != nil {

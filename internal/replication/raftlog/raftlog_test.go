@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"github.com/pomona-consortium/pomona/internal/replication/blockfile"
 	"github.com/pomona-consortium/pomona/internal/replication/blockfile/blockfiletest"
 	"github.com/pomona-consortium/pomona/internal/replication/valuestore"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -201,4 +202,43 @@ func FuzzDecodeSegment(f *testing.F) {
 			}
 		}
 	})
+}
+
+// countingFile counts the bytes that are read.
+type countingFile struct {
+	blockfile.File
+	readBytes *int
+}
+
+func (file countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	*file.readBytes += len(buffer)
+	return file.File.ReadAt(buffer, offset)
+}
+
+func TestReadSkipsLongRunsOfOtherGroupsEntries(t *testing.T) {
+	const entryCount, otherWriteCount = 5, 2 * maxGapBlocks
+	directory, options := blockfiletest.NewDirectory(), testOptions
+	options.SegmentBytes = 1000 * blockfiletest.BlockBytes
+	log := testutil.Must(Open(directory, testutil.Must(valuestore.Open(directory)), options))
+	appendEntry := func(groupID uint32) {
+		index := log.GetState(groupID).LastIndex + 1
+		testutil.RequireNoError(t, log.Write(Record{
+			GroupID: groupID, State: State{LastIndex: index}, Entries: []*raftpb.Entry{{Index: &index, Data: []byte{byte(index)}}},
+		}))
+	}
+	for range entryCount {
+		appendEntry(0)
+		for range otherWriteCount {
+			appendEntry(1)
+		}
+	}
+	var readBytes int
+	log.active.file = countingFile{log.active.file, &readBytes}
+	for groupID, expectedCount := range []int{entryCount, entryCount * otherWriteCount} {
+		readBytes = 0
+		entries := testutil.Must(log.ReadEntries(uint32(groupID), 0, math.MaxUint64, math.MaxUint64))
+		if maxBytes := (expectedCount + entryCount) * blockfiletest.BlockBytes; len(entries) != expectedCount || readBytes > maxBytes {
+			t.Errorf("group %d: read %d bytes for %d entries, expected at most %d for %d", groupID, readBytes, len(entries), maxBytes, expectedCount)
+		}
+	}
 }

@@ -12,6 +12,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
+// A segment interleaves the entries of all groups. One read of it covers at most maxSpanBlocks, unless a single entry is
+// longer, and ends before a gap of maxGapBlocks, which takes about as long to read as another request.
+const (
+	maxSpanBlocks = 64
+	maxGapBlocks  = 8
+)
+
 // getIndex returns a group's index, which is empty for an absent group. The caller holds mutex.
 func (log *Log) getIndex(groupID uint32) *groupIndex {
 	if group := log.groups[groupID]; group != nil {
@@ -83,7 +90,7 @@ type entryRead struct {
 	locations     []location
 	replayedData  [][]byte
 	filesByNumber map[uint64]blockfile.File
-	// span was read at spanOffset of segment spanNumber, and covers all locations in that segment.
+	// span was read at spanOffset of segment spanNumber.
 	span       []byte
 	spanOffset int64
 	spanNumber uint64
@@ -121,22 +128,33 @@ func (log *Log) readData(read *entryRead, position int) (data []byte, err error)
 		return nil, nil
 	case read.replayedData != nil:
 		return read.replayedData[position], nil
-	case current.segmentNumber != read.spanNumber:
-		end := current.data.GetEnd()
-		for later := range slices.Values(read.locations[position:]) {
-			if later.segmentNumber != current.segmentNumber {
-				break
-			} else if !later.isSeparate {
-				end = later.data.GetEnd()
-			}
-		}
-		read.spanNumber = current.segmentNumber
-		read.span, read.spanOffset, err = blockfile.ReadRange(
-			read.filesByNumber[current.segmentNumber], log.directory.GetBlockBytes(), current.data.Offset, end)
-		if err != nil {
+	case current.segmentNumber != read.spanNumber || current.data.GetEnd() > read.spanOffset+int64(len(read.span)):
+		if err := read.readSpan(position, log.directory.GetBlockBytes()); err != nil {
 			return nil, err
 		}
 	}
 	data, err = current.data.Extract(read.span, read.spanOffset)
 	return bytes.Clone(data), err
+}
+
+// readSpan reads the entry at position, and the following ones that are near it, into the buffer of the previous span.
+func (read *entryRead) readSpan(position, blockBytes int) (err error) {
+	first := read.locations[position]
+	start, end := first.data.Offset-first.data.Offset%int64(blockBytes), first.data.GetEnd()
+	for later := range slices.Values(read.locations[position+1:]) {
+		if later.isSeparate || later.data.Length == 0 {
+			continue
+		}
+		if later.segmentNumber != first.segmentNumber || later.data.Offset-end > int64(maxGapBlocks*blockBytes) ||
+			later.data.GetEnd()-start > int64(maxSpanBlocks*blockBytes) {
+			break
+		}
+		end = later.data.GetEnd()
+	}
+	if read.span == nil {
+		read.span = blockfile.Allocate(maxSpanBlocks * blockBytes)
+	}
+	read.spanNumber = first.segmentNumber
+	read.span, read.spanOffset, err = blockfile.ReadRange(read.filesByNumber[first.segmentNumber], blockBytes, start, end, read.span)
+	return err
 }

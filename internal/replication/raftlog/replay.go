@@ -47,7 +47,7 @@ func (log *Log) replay() error {
 	}
 	slices.Sort(log.spareNumbers)
 	for _, number := range slices.Backward(log.spareNumbers) {
-		last, err := log.readSegment(number)
+		last, err := log.readSegment(number, nil)
 		if err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ func (log *Log) replayFrom(last *segmentContents) error {
 		return err
 	}
 	for _, number := range slices.Backward(slices.Sorted(maps.Keys(last.header.lengthsByNumber))) {
-		older, err := log.readSegment(number)
+		older, err := log.readSegment(number, last.data)
 		if expected := last.header.lengthsByNumber[number]; err == nil && older.length != expected {
 			err = fmt.Errorf("%w: %s has %d valid bytes, expected %d",
 				valuestore.ErrCorrupt, formatFileName(number), older.length, expected)
@@ -130,8 +130,8 @@ func (log *Log) indexSegment(contents *segmentContents) error {
 	return nil
 }
 
-// readSegment reads a file, and adds it to the log's segments if it has a header.
-func (log *Log) readSegment(number uint64) (*segmentContents, error) {
+// readSegment reads a file, and adds it to the log's segments if it has a header. It may overwrite buffer.
+func (log *Log) readSegment(number uint64, buffer []byte) (*segmentContents, error) {
 	file, err := log.directory.OpenFile(formatFileName(number))
 	if err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (log *Log) readSegment(number uint64) (*segmentContents, error) {
 	contents.number, contents.file = number, file
 	size, err := file.GetSize()
 	if err == nil {
-		contents.data, _, err = blockfile.ReadRange(file, blockBytes, 0, size-size%int64(blockBytes))
+		contents.data, _, err = blockfile.ReadRange(file, blockBytes, 0, size-size%int64(blockBytes), buffer)
 	}
 	if err == nil {
 		err = contents.parseFrames(blockBytes)

@@ -117,6 +117,20 @@ func TestAbsentVoterConfirmsNoRead(t *testing.T) {
 	}
 }
 
+func TestLeaderStepsDownIfOnlyAnAbsentVoterAnswersHeartbeats(t *testing.T) {
+	for _, nodeID := range []uint64{3, 2} {
+		group := newLeaderWithAStoppedVoter(t, clusterversion.Fourth, 3)
+		group.acknowledgeLog(2)
+		// The acknowledgment of node 2 satisfies the first quorum check.
+		group.runTicks(3*checkQuorumTicks, func() {
+			group.deliver(nodeID, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(uint64(2))})
+		})
+		if isExpected := nodeID == 2; group.isLeader() != isExpected {
+			t.Errorf("isLeader is %t with heartbeat responses from only node %d, expected %t", !isExpected, nodeID, isExpected)
+		}
+	}
+}
+
 func TestAbsentVoterElectsNoLeader(t *testing.T) {
 	group := newFollowerWithAbsence(t, 3)
 	group.deliver(2, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: new(uint64(2))})

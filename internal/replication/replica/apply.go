@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +12,9 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
+// minLongApplyBytes exceeds a batch of small commands.
+const minLongApplyBytes = 12 << 10
+
 // applier owns the state machine. Only QueueApply changes it, under mutex;
 // any thread may read it under the read lock.
 type applier struct {
@@ -19,8 +23,10 @@ type applier struct {
 	open    statestore.OpenFunc
 	// isBarrier may be nil.
 	isBarrier func(command []byte) bool
-	archive   archiveState
-	queries   queryCounter
+	// onLongApply may be nil.
+	onLongApply func()
+	archive     archiveState
+	queries     queryCounter
 
 	mutex   sync.RWMutex
 	store   *storage.BufferedStore
@@ -135,6 +141,10 @@ func (replica *Replica) submitApply(messages []*raftpb.Message) {
 	var entries []*raftpb.Entry
 	for _, message := range messages {
 		entries = append(entries, message.GetEntries()...)
+	}
+	isLong := slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return len(entry.GetData()) >= minLongApplyBytes })
+	if isLong && replica.isLeader() && replica.applier.onLongApply != nil {
+		defer replica.applier.onLongApply()
 	}
 	outputs := make([]struct {
 		results  [][]byte

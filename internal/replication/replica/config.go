@@ -55,6 +55,10 @@ type Environment interface {
 	GetSyncLatency() time.Duration
 	// GetSpreadLevel returns the index of the ranking that a node, which may be this one, asks for because of its load.
 	GetSpreadLevel(nodeID uint64) int
+	// GetStealPercent returns how much of the CPU time that a node's machine asks for is withheld. The node may be this one.
+	GetStealPercent(nodeID uint64) int
+	// IsNodeCatchingUp reports whether [Replica.IsCatchingUp] is true for any replica on the peer nodeID. It is a hint.
+	IsNodeCatchingUp(nodeID uint64) bool
 	// IsExcused reports whether the operator has declared that nodeID will never
 	// run again.
 	IsExcused(nodeID uint64) bool
@@ -78,6 +82,9 @@ type Config struct {
 	CheckpointJitterPercent uint64
 	// IsBarrier, if it is not nil, selects the commands that [Replica.GetBarrierIndex] follows.
 	IsBarrier func(command []byte) bool
+	// OnLongApply, if it is not nil, is called after the leader has submitted entries that may take milliseconds to apply.
+	// Like the methods of Environment, it must not block or call the replica.
+	OnLongApply func()
 	// RetentionTotal is shared by the replicas of a node. If it is nil, the replica has its own.
 	RetentionTotal *RetentionTotal
 	// BootStore may be nil.

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 	// A preferred leader takes over after preferredTicks during which its
 	// latency is at most half of what would make it hand over again.
 	preferredTicks = 3 * ticksPerSecond
+	// A voter whose steal time exceeds the voters' median by more than a margin ranks after all others. The leader's margin
+	// is the wider one, so that leadership does not return at once. The median leaves a majority of the voters to share the groups.
+	leaderStealMarginPercent, successorStealMarginPercent = 15, 8
 	// A group may change its leader once in leaderChangeTicks, and twice in a row. Each further change
 	// doubles slowTicks and preferredTicks, up to maxBackoffShift times. Under overload a node is slow
 	// because it leads, so leadership would otherwise move every few seconds.
@@ -46,10 +50,14 @@ type handoverState struct {
 	preferred *peer
 	// spreadLevel is the highest that a voter's node asks for.
 	spreadLevel int
+	// urgentTickCount falls from preferredTicks after a rise of spreadLevel.
+	urgentTickCount int64
 	// latency is how long a command takes on this replica, and minLatency the least that it can take (latency.go).
 	latency, minLatency time.Duration
 	sample              commandSample
 	penalty             latencyPenalty
+	// isReplaying is set from the end of a recovery or a transfer until a sample is shorter than maxCaughtUpTicks.
+	isReplaying bool
 	// slowHandoverTick is when this leader last began to hand over because it was slow, or zero.
 	slowHandoverTick int64
 	// followsSlowLeader is set if a voter reported a slow sample just after termStartTick, as a slow predecessor does.
@@ -89,10 +97,22 @@ func (replica *Replica) SetLeaderRankings(rankings ...[]uint64) { replica.handov
 
 // tickSpreadLevel runs on followers too, so that they campaign in the order of the ranking that is in use.
 func (replica *Replica) tickSpreadLevel() {
-	replica.handover.spreadLevel = 0
+	state, level := &replica.handover, 0
 	for _, nodeID := range replica.getAppliedMembership().Voters {
-		replica.handover.spreadLevel = max(replica.handover.spreadLevel, replica.environment.GetSpreadLevel(nodeID))
+		level = max(level, replica.environment.GetSpreadLevel(nodeID))
 	}
+	if level > state.spreadLevel {
+		state.urgentTickCount = preferredTicks
+	}
+	state.spreadLevel = level
+}
+
+// getPreferredTicks is short after a rise of the spread level, because the saturated leader's queue grows during the wait.
+func (state *handoverState) getPreferredTicks() int64 {
+	if state.urgentTickCount > 0 {
+		return slowTicks
+	}
+	return preferredTicks
 }
 
 // getRank returns zero for the most preferred leader.
@@ -112,13 +132,25 @@ func (replica *Replica) compareRanks(left, right *peer) int {
 }
 
 // findPreferredLeader returns the best successor that ranks before this leader and would not hand over again, or nil.
+// It waits for the successor's other groups, whose replay would delay this one's commands. The groups then move together.
 func (replica *Replica) findPreferredLeader() (preferred *peer) {
-	bestRank := replica.getRank(replica.nodeID)
-	if bestRank == 0 {
+	bestRank, getSteal := replica.getRank(replica.nodeID), replica.environment.GetStealPercent
+	if bestRank == 0 && getSteal(replica.nodeID) <= leaderStealMarginPercent {
 		return nil
 	}
-	for _, voter := range replica.listCaughtUpMembers(raft.ProgressTypePeer) {
-		if rank := replica.getRank(voter.nodeID); rank < bestRank && !isMuchSlower(2*voter.latency, replica.handover.latency) {
+	voters := replica.listCaughtUpMembers(raft.ProgressTypePeer)
+	stealPercents := append(make([]int, 0, 8), getSteal(replica.nodeID))
+	for _, voter := range voters {
+		stealPercents = append(stealPercents, getSteal(voter.nodeID))
+	}
+	slices.Sort(stealPercents)
+	medianPercent := stealPercents[len(stealPercents)/2]
+	if getSteal(replica.nodeID) > medianPercent+leaderStealMarginPercent {
+		bestRank = math.MaxInt
+	}
+	for _, voter := range voters {
+		if rank := replica.getRank(voter.nodeID); rank < bestRank && !isMuchSlower(2*voter.latency, replica.handover.latency) &&
+			!replica.environment.IsNodeCatchingUp(voter.nodeID) && getSteal(voter.nodeID) <= medianPercent+successorStealMarginPercent {
 			preferred, bestRank = voter, rank
 		}
 	}
@@ -257,7 +289,7 @@ func isMuchSlower(latency, otherLatency time.Duration) bool {
 
 func (replica *Replica) tickHandover() {
 	state := &replica.handover
-	state.churnTickCount = max(state.churnTickCount-1, 0)
+	state.churnTickCount, state.urgentTickCount = max(state.churnTickCount-1, 0), max(state.urgentTickCount-1, 0)
 	if !replica.isLeader() {
 		return
 	}
@@ -290,7 +322,7 @@ func (replica *Replica) tickHandover() {
 		replica.startHandover(successor.nodeID)
 	case state.slowHandoverTick != 0 && replica.tickCount == state.slowHandoverTick+slowTicks:
 		replica.forceHandover()
-	case state.preferredTickCount >= state.applyBackoff(preferredTicks) && !replica.isHandingOver():
+	case state.preferredTickCount >= state.applyBackoff(state.getPreferredTicks()) && !replica.isHandingOver():
 		replica.counters.PreferredHandovers++
 		replica.startHandover(preferred.nodeID)
 	}

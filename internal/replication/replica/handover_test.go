@@ -109,3 +109,51 @@ func TestSpreadLevelOfAnyVoterSelectsTheRanking(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderWaitsUntilItsPreferredSuccessorsNodeHasCaughtUp(t *testing.T) {
+	group, runTicks := newScriptedLeader(t)
+	group.SetLeaderRankings([]uint64{3, 1, 2})
+	group.catchingUpIDs = []uint64{3}
+	for _, expectedCount := range []uint64{0, 1} {
+		if runTicks(2*preferredTicks, 0, 0, 0); group.counters.PreferredHandovers != expectedCount {
+			t.Errorf("PreferredHandovers is %d while nodes %v catch up, expected %d",
+				group.counters.PreferredHandovers, group.catchingUpIDs, expectedCount)
+		}
+		group.catchingUpIDs = nil
+	}
+}
+
+func TestVoterWithFarMoreStealTimeRanksLast(t *testing.T) {
+	for _, testCase := range []struct {
+		ranking       []uint64
+		stealPercents map[uint64]int
+		expectedID    uint64
+	}{
+		{[]uint64{1, 3, 2}, map[uint64]int{1: 46, 2: 10, 3: 30}, 3},
+		{[]uint64{1, 3, 2}, map[uint64]int{1: 45, 2: 10, 3: 30}, 0},
+		{[]uint64{1, 3, 2}, map[uint64]int{1: 60, 2: 0, 3: 60}, 0},
+		{[]uint64{3, 1, 2}, map[uint64]int{1: 30, 2: 30, 3: 39}, 0},
+		{[]uint64{3, 1, 2}, map[uint64]int{1: 30, 2: 30, 3: 38}, 3},
+	} {
+		group, runTicks := newScriptedLeader(t)
+		group.SetLeaderRankings(testCase.ranking)
+		group.stealPercents = testCase.stealPercents
+		runTicks(preferredTicks+ticksPerSecond, 0, 0, 0)
+		if successorID := group.node.BasicStatus().LeadTransferee; successorID != testCase.expectedID {
+			t.Errorf("%+v: node 1 hands over to node %d", testCase, successorID)
+		}
+	}
+}
+
+func TestLeaderHandsOverSoonerAfterTheSpreadLevelRises(t *testing.T) {
+	for _, isRise := range []bool{false, true} {
+		group, runTicks := newScriptedLeader(t)
+		if group.SetLeaderRankings([]uint64{3, 1, 2}); isRise {
+			group.spreadLevels = map[uint64]int{1: 1}
+		}
+		group.tickSpreadLevel()
+		if runTicks(2*slowTicks, 0, 0, 0); group.isHandingOver() != isRise {
+			t.Errorf("isHandingOver is %t after %d ticks, expected %t", !isRise, 2*slowTicks, isRise)
+		}
+	}
+}

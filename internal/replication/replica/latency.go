@@ -17,6 +17,8 @@ const (
 	// not show how it would lead. The time doubles, up to maxPenaltyShift times, if that recurs within the longest penalty.
 	penaltyTicks    = 10 * ticksPerSecond
 	maxPenaltyShift = 5
+	// maxCaughtUpTicks is the longest sample that ends a catch-up.
+	maxCaughtUpTicks = ticksPerSecond / 2
 )
 
 // commandSample times the work that was pending at startTick: the entries up to lastIndex, and the queries in progress.
@@ -61,9 +63,17 @@ func (replica *Replica) tickSample() {
 	if replica.softState.Lead == 0 {
 		*sample = commandSample{startTick: replica.tickCount}
 	} else if !isPending {
+		if sample.lastIndex != 0 && replica.tickCount-sample.startTick <= maxCaughtUpTicks {
+			replica.handover.isReplaying = false
+		}
 		*sample = commandSample{startTick: replica.tickCount, lastIndex: lastIndex, previousTickCount: replica.tickCount - sample.startTick}
 		replica.applier.queries.startEpoch()
 	}
+}
+
+// IsCatchingUp reports whether the replica is copying or replaying what it has missed. One that only waits for peers is not.
+func (replica *Replica) IsCatchingUp() bool {
+	return replica.receiver != nil || replica.handover.isReplaying && replica.softState.Lead != 0
 }
 
 // GetCommandDuration returns how long a command currently takes on this replica, in whole ticks.

@@ -71,7 +71,7 @@ func (replica *Replica) startRaft() {
 		Logger:                    newRaftLogger(replica.logger),
 	})
 	requireSuccess(err)
-	replica.node = node
+	replica.node, replica.handover.isReplaying = node, true
 	replica.saveBootRecord(replica.hardState.Term, replica.log.getLast())
 	replica.startElectionTimer()
 	replica.processReady()
@@ -174,6 +174,8 @@ func (replica *Replica) setSoftState(state raft.SoftState) {
 	switch {
 	case replica.isLeader() && !wasLeader:
 		replica.resetHandover()
+		replica.retention.electionMemoryIndex = replica.log.previous.Index
+		replica.retention.electionDiskIndex = replica.retention.getDiskStart().Index
 	case wasLeader && !replica.isLeader():
 		replica.noteLeaderContact()
 		replica.discardDeferredAppends()

@@ -31,8 +31,10 @@ type scriptedGroup struct {
 	tasks  []func()
 	sent   []*wire.Message
 	// excusedIDs are the nodes for which IsExcused is true.
-	excusedIDs   []uint64
-	spreadLevels map[uint64]int
+	excusedIDs    []uint64
+	catchingUpIDs []uint64
+	stealPercents map[uint64]int
+	spreadLevels  map[uint64]int
 	// stoppedIDs are the nodes for which IsStopped is true.
 	stoppedIDs     []uint64
 	clusterVersion uint32
@@ -43,9 +45,15 @@ func (group *scriptedGroup) IsStopped(nodeID uint64) bool {
 	return slices.Contains(group.stoppedIDs, nodeID)
 }
 
-func (group *scriptedGroup) Send(message *wire.Message)       { group.sent = append(group.sent, message) }
-func (group *scriptedGroup) DrawRandom() uint64               { return group.random.Uint64() }
-func (*scriptedGroup) GetRoundTrip(uint64) time.Duration      { return 0 }
+func (group *scriptedGroup) Send(message *wire.Message)        { group.sent = append(group.sent, message) }
+func (group *scriptedGroup) DrawRandom() uint64                { return group.random.Uint64() }
+func (*scriptedGroup) GetRoundTrip(uint64) time.Duration       { return 0 }
+func (group *scriptedGroup) GetStealPercent(nodeID uint64) int { return group.stealPercents[nodeID] }
+
+func (group *scriptedGroup) IsNodeCatchingUp(nodeID uint64) bool {
+	return slices.Contains(group.catchingUpIDs, nodeID)
+}
+
 func (group *scriptedGroup) GetSpreadLevel(nodeID uint64) int { return group.spreadLevels[nodeID] }
 func (*scriptedGroup) GetSyncLatency() time.Duration          { return 0 }
 func (group *scriptedGroup) IsExcused(nodeID uint64) bool {

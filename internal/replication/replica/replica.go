@@ -80,9 +80,9 @@ type Replica struct {
 	deferredApply deferredApply
 	changes       []*membershipChange
 
-	// retainedBytes is this replica's part of retentionTotal.
-	retainedBytes  uint64
-	retentionTotal *RetentionTotal
+	// retainedBytes and outageBytes are this replica's parts of retentionTotal.
+	retainedBytes, outageBytes uint64
+	retentionTotal             *RetentionTotal
 }
 
 // peer is what a replica knows of another one in its group.
@@ -169,7 +169,9 @@ func New(config Config) *Replica {
 		storage.Fail("log of group %d is corrupt: commit index %d exceeds last index %d",
 			config.GroupID, replica.hardState.CommitIndex, lastIndex)
 	}
-	replica.applier = applier{group: replica.group, storage: replica.storage, open: config.Open, isBarrier: config.IsBarrier}
+	replica.applier = applier{
+		group: replica.group, storage: replica.storage, open: config.Open, isBarrier: config.IsBarrier, onLongApply: config.OnLongApply,
+	}
 	if replica.comparison.isDiverged = replica.group.IsDiverged(replica.disk); replica.comparison.isDiverged {
 		replica.logDivergence()
 	} else if checkpoint.Position.Index != 0 {
@@ -287,6 +289,7 @@ func (replica *Replica) Close() {
 	replica.abandonProposals(len(replica.proposals.proposed))
 	replica.applier.close()
 	replica.setRetainedBytes(0)
+	replica.setOutageBytes(0)
 	for _, peer := range replica.peers {
 		replica.closeSource(peer)
 	}

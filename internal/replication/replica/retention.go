@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -23,6 +24,11 @@ const (
 	// The disk also keeps snapshotRetentionFactor times the size of a snapshot. If the link is faster than the log
 	// grows, less than that size is logged during the snapshot, and less again while those entries are copied.
 	snapshotRetentionFactor = 2
+	// A leader also keeps the entries of a voter that has been missing for less than maxOutageTicks. All groups share the log's
+	// segments, so reading one group's small entries back costs as much as reading those of all. The memory of a node keeps
+	// up to nodeMemoryFactor times CheckpointBytes for that. The disk keeps a backlog, which the receiver holds in its memory.
+	maxOutageTicks   = 120 * ticksPerSecond
+	nodeMemoryFactor = 16
 	// Otherwise the disk keeps windowFactor times each checkpoint limit, and advances by 1/markDivisor of a limit.
 	windowFactor = 2
 	markDivisor  = 16
@@ -36,8 +42,17 @@ type logMark struct {
 	segmentNumber uint64
 }
 
-// RetentionTotal sums what a node's replicas keep on disk for peers that are catching up. It is safe for concurrent use.
-type RetentionTotal struct{ bytes atomic.Uint64 }
+// RetentionTotal sums what a node's replicas keep for their peers. It is safe for concurrent use.
+type RetentionTotal struct {
+	// bytes is on disk, and outageBytes in memory for missing voters.
+	bytes, outageBytes atomic.Uint64
+}
+
+// setOutageBytes replaces this replica's part of the node's total.
+func (replica *Replica) setOutageBytes(outageBytes uint64) {
+	replica.retentionTotal.outageBytes.Add(outageBytes - replica.outageBytes)
+	replica.outageBytes = outageBytes
+}
 
 // setRetainedBytes replaces this replica's part of the node's total.
 func (replica *Replica) setRetainedBytes(retainedBytes uint64) {
@@ -64,6 +79,8 @@ type retention struct {
 	nextTrimIndex uint64
 	// archiveReadIndex precedes the entries that the archiver last asked for, or is zero.
 	archiveReadIndex uint64
+	// electionMemoryIndex and electionDiskIndex precede the entries that this replica had when it last became leader.
+	electionMemoryIndex, electionDiskIndex uint64
 }
 
 func (retention *retention) getDiskStart() wire.Position { return retention.marks[0].Position }
@@ -84,6 +101,20 @@ func (replica *Replica) visitFollowerIndexes(visit func(lastIndex uint64)) {
 	}
 }
 
+// visitMissingIndexes is like visitFollowerIndexes for the voters that have recently gone missing. It passes electionIndex for
+// one that has not answered this leader.
+func (replica *Replica) visitMissingIndexes(electionIndex uint64, visit func(lastIndex uint64)) {
+	if !replica.isLeader() {
+		return
+	}
+	replica.node.WithProgress(func(nodeID uint64, progressType raft.ProgressType, progress tracker.Progress) {
+		if nodeID != replica.nodeID && progressType == raft.ProgressTypePeer && !replica.isActive(nodeID) &&
+			replica.tickCount < max(replica.getPeer(nodeID).activeUntilTick, replica.handover.termStartTick)+maxOutageTicks {
+			visit(cmp.Or(progress.Match, electionIndex))
+		}
+	})
+}
+
 // trimMemoryLog discards the entries up to trimIndex that no peer needs, and any beyond the memory's limit.
 func (replica *Replica) trimMemoryLog(trimIndex uint64) {
 	minIndex := replica.log.findTail(replica.applied.Index, memoryRetentionFactor*replica.limits.CheckpointBytes)
@@ -101,6 +132,14 @@ func (replica *Replica) trimMemoryLog(trimIndex uint64) {
 	}
 	if index := replica.retention.archiveReadIndex; index > 0 && replica.isLeader() {
 		retainAfter(max(index, replica.GetArchiveMark().CoveredIndex))
+	}
+	replica.setOutageBytes(0)
+	neededIndex := trimIndex
+	if replica.retentionTotal.outageBytes.Load() < nodeMemoryFactor*replica.limits.CheckpointBytes {
+		replica.visitMissingIndexes(replica.retention.electionMemoryIndex, retainAfter)
+	}
+	if trimIndex < neededIndex {
+		replica.setOutageBytes(replica.log.countBytes(trimIndex, neededIndex))
 	}
 	replica.log.discardPrefix(trimIndex)
 }
@@ -163,6 +202,8 @@ func (replica *Replica) trimDiskLog() {
 			retainAfter(index)
 		}
 	}
+	maxRetainedBytes = min(maxRetainedBytes, backlogFactor*replica.limits.CheckpointBytes)
+	replica.visitMissingIndexes(retention.electionDiskIndex, retainAfter)
 	replica.setRetainedBytes(windowStart.offset - marks[droppedCount].offset)
 	if droppedCount > 0 {
 		retention.marks, replica.pendingWrite.isNeeded = marks[droppedCount:], true

@@ -94,3 +94,40 @@ func TestReplicasOfANodeShareOneRetentionLimit(t *testing.T) {
 			keptCount, groupCount, totalBytes, nodeRetentionFactor*checkpointBytes)
 	}
 }
+
+func TestLeaderKeepsAMissingVotersEntriesWithinItsLimits(t *testing.T) {
+	const commandBytes, checkpointCount = 1000, 10
+	const checkpointBytes = checkpointCount * (commandBytes + entryOverheadBytes)
+	for name, testCase := range map[string]struct {
+		commandCount                 int
+		outageTicks                  int64
+		otherGroupsBytes             uint64
+		expectsMemory, expectsOnDisk bool
+	}{
+		"short outage":          {commandCount: checkpointCount, expectsMemory: true, expectsOnDisk: true},
+		"full node":             {commandCount: checkpointCount, otherGroupsBytes: nodeMemoryFactor * checkpointBytes, expectsOnDisk: true},
+		"beyond the memory":     {commandCount: 6 * checkpointCount, expectsOnDisk: true},
+		"beyond a backlog":      {commandCount: (backlogFactor + 3) * checkpointCount},
+		"beyond maxOutageTicks": {commandCount: 6 * checkpointCount, outageTicks: maxOutageTicks},
+	} {
+		group := newScriptedGroup(t)
+		group.limits.CheckpointBytes = checkpointBytes
+		group.retentionTotal.outageBytes.Add(testCase.otherGroupsBytes)
+		group.electReplica()
+		group.acknowledgeLog(3)
+		lastIndex := group.log.getLast().Index
+		group.tickCount += electionTicks + testCase.outageTicks
+		for range testCase.commandCount {
+			group.Propose([]byte("key="+strings.Repeat("v", commandBytes-4)), func(Outcome) {})
+			group.runTasks()
+			group.acknowledgeLog(2)
+			group.trimDiskLog()
+			group.trimMemoryLog(group.applied.Index)
+			group.runTasks()
+		}
+		isInMemory, isOnDisk := group.log.previous.Index <= lastIndex, group.retention.getDiskStart().Index <= lastIndex
+		if isInMemory != testCase.expectsMemory || isOnDisk != testCase.expectsOnDisk {
+			t.Errorf("%s: the entries are in memory: %t, and on disk: %t; expected %+v", name, isInMemory, isOnDisk, testCase)
+		}
+	}
+}

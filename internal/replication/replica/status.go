@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -50,7 +51,9 @@ type Status struct {
 	Followers []FollowerStatus
 	// AwaitedPeers lists the voters that a recovering replica has not heard from.
 	AwaitedPeers []uint64
-	Counters     Counters
+	// QuorumRoundTrip is the recent round trip to the nearest quorum.
+	QuorumRoundTrip time.Duration
+	Counters        Counters
 }
 
 // FollowerStatus is the leader's view of another member.
@@ -112,6 +115,7 @@ func (replica *Replica) GetStatus() Status {
 		CommitIndex:     replica.hardState.CommitIndex,
 		AppliedIndex:    replica.applied.Index,
 		CheckpointIndex: replica.checkpoint.Position.Index,
+		QuorumRoundTrip: replica.handover.roundTrip,
 		Counters:        replica.counters,
 	}
 	if replica.recovery != nil && replica.receiver == nil {

@@ -14,7 +14,9 @@ import (
 //   - With replies from all present voters, or with this notice: every witness is present, and sees that incarnation's request.
 //   - With a barrier: its leader is a witness, and sees the request, or its quorum includes a witness that accepts
 //     an append from a leader that is no witness.
-//   - In a later membership: the quorum of that change includes a witness.
+//   - In a later membership: the quorum of that change includes a witness. One that only changes the absence of other
+//     voters leaves every witness present, so the first two cases still apply. The stopping replica may have acknowledged
+//     such a change, and so takes no voter as a witness that is absent anywhere in its uncommitted log.
 //
 // A recovery with a boot record need not reach a witness, so a replica that keeps one leaves no notice.
 //
@@ -37,7 +39,7 @@ const (
 type stopAnnouncement struct {
 	// notice has Witnesses once enough voters have sent a challenge.
 	notice wire.StopNotice
-	// membership is that of notice, which an installation may since have replaced in the log.
+	// membership is that of notice, with the absent voters of the uncommitted ones too. An installation may since have replaced it in the log.
 	membership wire.Membership
 	// leaderID is zero, or the voter that must be a witness because its appends would otherwise void the notice.
 	// The replica stops waiting for it at leaderEndTick.
@@ -69,12 +71,14 @@ func (replica *Replica) AnnounceStop(done func()) {
 		replica.sendStopNotices()
 		return
 	}
-	membership := replica.log.getLatestMembership()
+	membership := replica.log.getMembership(replica.hardState.CommitIndex)
+	absentIDs, hasSameMembers := replica.listLaterAbsences(membership.Index)
 	if replica.announcement != nil || replica.comparison.isDiverged || !membership.HasVoter(replica.nodeID) || len(membership.Voters) == 1 ||
-		membership.RemovedVoter != 0 || !replica.isSettledAt(membership.Index) || replica.bootStore != nil {
+		membership.RemovedVoter != 0 || !hasSameMembers || replica.bootStore != nil {
 		done()
 		return
 	}
+	membership.Absent = mergeNodeIDs(membership.Absent, absentIDs)
 	replica.announcement = &stopAnnouncement{
 		notice: wire.StopNotice{
 			Nonce: replica.nonce, Term: replica.hardState.Term, Last: replica.log.getLast(), MembershipIndex: membership.Index,
@@ -96,9 +100,22 @@ func (replica *Replica) cancelTransfer() {
 	}
 }
 
-// isSettledAt reports whether the membership at index is the last one, and is committed.
-func (replica *Replica) isSettledAt(index uint64) bool {
-	return replica.log.getLatestMembership().Index == index && replica.hardState.CommitIndex >= index
+// listLaterAbsences returns the voters that are absent in any membership after the one at index. hasSameMembers is
+// true if the log has that one, it is committed, and the later ones differ from it only in their absent voters.
+func (replica *Replica) listLaterAbsences(index uint64) (absentIDs []uint64, hasSameMembers bool) {
+	memberships := replica.log.memberships
+	position := slices.IndexFunc(memberships, func(membership wire.Membership) bool { return membership.Index == index })
+	if position < 0 || replica.hardState.CommitIndex < index {
+		return nil, false
+	}
+	first := memberships[position]
+	for _, later := range memberships[position+1:] {
+		if !slices.Equal(later.Voters, first.Voters) || !slices.Equal(later.Learners, first.Learners) || later.RemovedVoter != first.RemovedVoter {
+			return nil, false
+		}
+		absentIDs = mergeNodeIDs(absentIDs, later.Absent)
+	}
+	return absentIDs, true
 }
 
 func (replica *Replica) sendStopNotices() {
@@ -209,8 +226,11 @@ func (stop *witnessedStop) isOnlySuccessor(nonce uint64) bool {
 func (replica *Replica) findValidNotice(peer *peer) *wire.StopNotice {
 	stop := peer.stop
 	if stop == nil || stop.notice.Challenge == 0 || !stop.isOnlySuccessor(peer.recoveryRequest.Nonce) ||
-		!replica.isSettledAt(stop.notice.MembershipIndex) ||
 		slices.ContainsFunc(stop.appenderIDs, func(nodeID uint64) bool { return !slices.Contains(stop.notice.Witnesses, nodeID) }) {
+		return nil
+	}
+	absentIDs, hasSameMembers := replica.listLaterAbsences(stop.notice.MembershipIndex)
+	if !hasSameMembers || slices.ContainsFunc(absentIDs, func(nodeID uint64) bool { return slices.Contains(stop.notice.Witnesses, nodeID) }) {
 		return nil
 	}
 	return new(stop.notice)

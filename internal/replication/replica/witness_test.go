@@ -28,6 +28,28 @@ func (group *scriptedGroup) deliverAppend(from uint64, entries ...*raftpb.Entry)
 	})
 }
 
+// deliverAbsences appends, without committing them, one change of the absent voters for each element of changes.
+func (group *scriptedGroup) deliverAbsences(changes ...[]uint64) {
+	var entries []*raftpb.Entry
+	for position, absentIDs := range changes {
+		index := uint64(2 + position)
+		change := &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: wire.AppendMembership(nil, makeAbsence(index, absentIDs...))}
+		entries = append(entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Index: &index, Term: new(uint64(2)), Data: statestore.Marshal(change)})
+	}
+	group.deliverAppend(2, entries...)
+}
+
+func TestStopDuringAnUncommittedAbsenceTakesAPresentWitness(t *testing.T) {
+	group := newScriptedGroup(t)
+	group.respond(nil, 2, 3, 2, 3)
+	group.deliverAbsences([]uint64{3})
+	group.sent = nil
+	group.AnnounceStop(func() {})
+	if notice := findBody[wire.StopNotice](group.sent, 2); len(group.sent) != 1 || notice == nil || notice.MembershipIndex != 1 {
+		t.Errorf("the replica sent %v, expected one notice to node 2 with the committed membership", group.sent)
+	}
+}
+
 // Node 2 stops, with node 1 as its witness.
 func TestWitnessReturnsNoticeOnlyIfNoOtherIncarnationCanHaveRecovered(t *testing.T) {
 	doNothing := func(*scriptedGroup) {}
@@ -45,6 +67,8 @@ func TestWitnessReturnsNoticeOnlyIfNoOtherIncarnationCanHaveRecovered(t *testing
 		"other incarnation": {doNothing, func(group *scriptedGroup) {
 			group.deliver(2, &wire.RecoveryRequest{Nonce: 99, Round: 1})
 		}, 0, false},
+		"absence of another voter":    {doNothing, func(group *scriptedGroup) { group.deliverAbsences([]uint64{3}) }, 0, true},
+		"past absence of the witness": {doNothing, func(group *scriptedGroup) { group.deliverAbsences([]uint64{1}, nil) }, 0, false},
 		"membership change": {doNothing, func(group *scriptedGroup) {
 			change := &raftpb.ConfChange{Context: wire.AppendMembership(nil, wire.Membership{Index: 2, Voters: []uint64{1, 2, 3, 4}})}
 			group.deliverAppend(2, &raftpb.Entry{

@@ -229,7 +229,7 @@ func (store *Store) Read(reference Reference) ([]byte, error) {
 	if isCached {
 		return value, nil
 	}
-	data, dataOffset, err := blockfile.ReadRange(store.file, store.blockBytes, reference.Offset, reference.GetEnd())
+	data, dataOffset, err := blockfile.ReadRange(store.file, store.blockBytes, reference.Offset, reference.GetEnd(), nil)
 	if err == nil {
 		value, err = reference.Extract(data, dataOffset)
 	}

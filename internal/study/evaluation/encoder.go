@@ -6,6 +6,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/noisedsum"
 )
 
 // Row is a model's result on one labeled record.
@@ -33,13 +34,13 @@ type Patient struct {
 type Encoder struct {
 	spec   *pomonav1.StudySpec
 	layout layout
-	basis  harmonicBasis
+	basis  noisedsum.HarmonicBasis
 }
 
 // NewEncoder returns the encoder of a valid specification.
 func NewEncoder(spec *pomonav1.StudySpec) *Encoder {
 	layout := newLayout(spec.GetEvaluation())
-	return &Encoder{spec: spec, layout: layout, basis: newHarmonicBasis(layout.binCount)}
+	return &Encoder{spec: spec, layout: layout, basis: noisedsum.NewHarmonicBasis(layout.binCount)}
 }
 
 // EncodePatient returns the parts of the patient's vector that are not zero. They share their values.
@@ -84,7 +85,7 @@ func (encoder *Encoder) encodeBlock(patient Patient) []float64 {
 			label, probability := int(row.Label), clampToUnit(float64(row.Prediction))
 			block[negativeScalar+scalar(label)] += rowWeight
 			block[predictionScalar] += rowWeight * probability
-			encoder.basis.addBin(block[layout.getHistogramOffset(label):], findScoreBin(settings, probability), rowWeight*layout.histogramWeight)
+			encoder.basis.AddBin(block[layout.getHistogramOffset(label):], findScoreBin(settings, probability), rowWeight*layout.histogramWeight)
 		}
 	}
 	loss /= float64(max(len(patient.Rows), 1)) * settings.MaxLoss

@@ -5,9 +5,8 @@
 //	settings.go     the defaults and limits of an EvaluationSpec
 //	layout.go       the vector's coordinates
 //	encoder.go      from a patient to a vector
-//	histogram.go    the basis in which a score histogram is summed
+//	histogram.go    the bins of a score histogram
 //	decoder.go      from a sum to figures
-//	interval.go     the interval of a ratio of noised sums
 //	figures.go      the figures as a list
 //	prediction.go   the intervals that a study will have
 //	firstformat.go  the frozen evaluation of format_version 1

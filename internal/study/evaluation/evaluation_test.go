@@ -12,6 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
+	"github.com/pomona-consortium/pomona/internal/study/noisedsum"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -164,8 +165,8 @@ func TestAnyPatientStaysWithinClipNorm(t *testing.T) {
 		for _, value := range encodeVector(NewEncoder(drawSpec(t)), patient) {
 			norm = math.Hypot(norm, float64(value))
 		}
-		if !(norm <= ClipNorm+1e-6) {
-			t.Fatalf("norm is %v, expected at most %v", norm, ClipNorm)
+		if !(norm <= noisedsum.ClipNorm+1e-6) {
+			t.Fatalf("norm is %v, expected at most %v", norm, noisedsum.ClipNorm)
 		}
 	})
 }
@@ -187,7 +188,7 @@ func TestAnySumGivesOrderedIntervals(t *testing.T) {
 }
 
 func TestNegativeCountKeepsItsIntervalsWidth(t *testing.T) {
-	if count := estimateCount(noisedSum{-500, 100 * 100}); count.Value != 0 || count.Lower != 0 || math.Abs(count.Upper-203.7) > 1e-9 {
+	if count := noisedsum.EstimateCount(noisedsum.Sum{Value: -500, Variance: 100 * 100}); count.Value != 0 || count.Lower != 0 || math.Abs(count.Upper-203.7) > 1e-9 {
 		t.Errorf("the count is %v, expected 0 with an upper bound of 2.037 deviations", count)
 	}
 }
@@ -223,7 +224,7 @@ func TestValidateSpec(t *testing.T) {
 		"distinct attributes":               groupBy("sex", "X"),
 		"at least one":                      groupBy("site"),
 		"printable text":                    groupBy("site", "a\nb"),
-		"more than 64 values":               groupBy("site", make([]string, MaxGroupCount)...),
+		"more than 64 values":               groupBy("site", make([]string, noisedsum.MaxGroupCount)...),
 	} {
 		// One parameter suffices for any evaluation.
 		err := ValidateSpec(newSpec(settings), 1)
@@ -249,13 +250,13 @@ func TestVectorLayoutIsDurable(t *testing.T) {
 }
 
 func BenchmarkAddPatient(b *testing.B) {
-	manyValues := []*pomonav1.GroupAttribute{{Attribute: "sex", Values: slices.Repeat([]string{"F"}, MaxGroupCount)}}
+	manyValues := []*pomonav1.GroupAttribute{{Attribute: "sex", Values: slices.Repeat([]string{"F"}, noisedsum.MaxGroupCount)}}
 	for name, settings := range map[string]*pomonav1.EvaluationSpec{
 		"default": {}, "largest": {ScoreBinCount: MaxScoreBinCount, GroupBy: manyValues},
 	} {
 		b.Run(name, func(b *testing.B) {
 			encoder := NewEncoder(newSpec(settings))
-			accumulator := testutil.Must(quantization.NewAccumulator(CountCoordinates(settings), ClipNorm))
+			accumulator := testutil.Must(quantization.NewAccumulator(CountCoordinates(settings), noisedsum.ClipNorm))
 			patient := Patient{Rows: []Row{{Loss: 1, Label: 1, Prediction: 0.3}}, Groups: map[string]string{"sex": "F"}}
 			for b.Loop() {
 				testutil.RequireNoError(b, accumulator.AddSegments(encoder.EncodePatient(patient)))

@@ -4,20 +4,17 @@ import (
 	"math"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/study/noisedsum"
 )
-
-// ClipNorm is the bound on the norm of one patient's whole vector, over all figures and groups.
-const ClipNorm = 1
 
 // The vector is a durable format, because all agents of a round must agree on it:
 //
-//	noiseCoordinateCount   zeros, whose sums measure the noise
+//	NoiseCoordinateCount   zeros, whose sums measure the noise
 //	one block              for all patients
 //	one block each         for each value of each attribute
 //
 // A block has the scalars below, and for the binary task then the histograms of labels 0 and 1. A patient is in the first
 // block, and in at most one block of each attribute.
-const noiseCoordinateCount = 32
 
 // scalar is a coordinate of a block. Before its weight, each is from -1 to 1 for one patient.
 type scalar int
@@ -91,7 +88,7 @@ func (layout layout) getBlockLength() int { return int(scalarCount) + 2*layout.b
 
 // getBlockOffset returns the vector's length for blockCount.
 func (layout layout) getBlockOffset(blockIndex int) int {
-	return noiseCoordinateCount + blockIndex*layout.getBlockLength()
+	return noisedsum.NoiseCoordinateCount + blockIndex*layout.getBlockLength()
 }
 
 // getHistogramOffset returns a position within a block.

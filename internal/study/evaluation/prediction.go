@@ -4,6 +4,7 @@ import (
 	"math"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/study/noisedsum"
 )
 
 // HalfWidths predict the 95% intervals of an evaluation. Each is a half-width times a number of patients, so it holds for any
@@ -20,8 +21,8 @@ type HalfWidths struct {
 // PredictHalfWidths returns the intervals for a standard deviation of the noise in each coordinate.
 func PredictHalfWidths(settings *pomonav1.EvaluationSpec, deviation float64) HalfWidths {
 	decoder := newDecoder(settings, deviation*deviation)
-	getVariance := func(index scalar) float64 { return decoder.readScalar(make([]float64, scalarCount), index).variance }
-	toHalfWidth := func(variance float64) float64 { return intervalDeviations * math.Sqrt(variance) }
+	getVariance := func(index scalar) float64 { return decoder.readScalar(make([]float64, scalarCount), index).Variance }
+	toHalfWidth := func(variance float64) float64 { return noisedsum.IntervalDeviations * math.Sqrt(variance) }
 	widths := HalfWidths{Loss: settings.MaxLoss * toHalfWidth(getVariance(lossScalar))}
 	if settings.Task != regressionTask {
 		widths.Accuracy = toHalfWidth(getVariance(accuracyScalar)+getVariance(countScalar)) / 2
@@ -34,7 +35,7 @@ func PredictHalfWidths(settings *pomonav1.EvaluationSpec, deviation float64) Hal
 			logit := maxLogit * ((2*float64(bin)+1)/float64(len(margins)) - 1)
 			margins[bin] = math.Erf(logit / (0.5 * math.Sqrt2))
 		}
-		variance, _ := decoder.propagateNoise(histogram{total: noisedSum{variance: getVariance(positiveScalar)}}, margins)
+		variance, _ := decoder.propagateNoise(histogram{total: noisedsum.Sum{Variance: getVariance(positiveScalar)}}, margins)
 		widths.AUROC = toHalfWidth(variance) / 2
 	}
 	return widths

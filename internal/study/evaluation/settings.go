@@ -4,24 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/study/noisedsum"
 )
 
 // Limits of an EvaluationSpec.
 const (
 	MaxScoreBinCount = 1024
-	// MaxGroupCount bounds the values of all attributes together.
-	MaxGroupCount = 64
-	// MaxGroupNameBytes bounds an attribute's name and each of its values.
-	MaxGroupNameBytes = 64
-	minScoreBinCount  = 2
+	minScoreBinCount = 2
 )
 
 const (
@@ -79,9 +73,7 @@ func ApplyDefaults(spec *pomonav1.StudySpec, parameterCount int) {
 		settings.ScoreBinCount = cmp.Or(settings.ScoreBinCount, defaultScoreBinCount)
 		settings.ScoreScale = cmp.Or(settings.ScoreScale, logitScale)
 	}
-	slices.SortStableFunc(settings.GroupBy, func(a, b *pomonav1.GroupAttribute) int {
-		return cmp.Compare(a.GetAttribute(), b.GetAttribute())
-	})
+	noisedsum.SortGroups(settings.GroupBy)
 }
 
 // computeDefaultNoiseMultiplier makes the evaluations together cost defaultCostRatio of the training rounds, and each at least
@@ -129,30 +121,8 @@ func ValidateSpec(spec *pomonav1.StudySpec, parameterCount int) error {
 	if err := accounting.ValidateNoiseMultiplier(settings.NoiseMultiplier); err != nil {
 		return fmt.Errorf("evaluation.%w", err)
 	}
-	return validateGroups(settings.GroupBy)
-}
-
-func validateGroups(attributes []*pomonav1.GroupAttribute) error {
-	groupCount := 0
-	for index, attribute := range attributes {
-		name, values := attribute.GetAttribute(), attribute.GetValues()
-		if groupCount += len(values); groupCount > MaxGroupCount {
-			return fmt.Errorf("evaluation.group_by has more than %d values", MaxGroupCount)
-		}
-		if position := slices.IndexFunc(append([]string{name}, values...), isInvalidGroupName); position >= 0 {
-			return fmt.Errorf("evaluation.group_by has the name or value %.64q, expected 1 to %d bytes of printable text",
-				append([]string{name}, values...)[position], MaxGroupNameBytes)
-		}
-		if index > 0 && name <= attributes[index-1].GetAttribute() {
-			return fmt.Errorf("evaluation.group_by has attribute %q, expected distinct attributes in ascending order", name)
-		}
-		if len(values) == 0 || len(slices.Compact(slices.Sorted(slices.Values(values)))) != len(values) {
-			return fmt.Errorf("evaluation.group_by has values %q for attribute %q, expected at least one and no duplicate", values, name)
-		}
+	if err := noisedsum.ValidateGroups(settings.GroupBy); err != nil {
+		return fmt.Errorf("evaluation.%w", err)
 	}
 	return nil
-}
-
-func isInvalidGroupName(name string) bool {
-	return name == "" || len(name) > MaxGroupNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl)
 }

@@ -43,39 +43,53 @@ type Model struct {
 // A tensor whose Values are nil is all zeros.
 func New(tensors []Tensor) (*Model, error) { return newModel(tensors, nil) }
 
-// newModel is New. weights, unless it is nil, becomes the flat vector, and must have its length.
-func newModel(tensors []Tensor, weights []float32) (*Model, error) {
+// CheckTensors returns the error that New would, without allocating the values.
+func CheckTensors(tensors []Tensor) error {
+	_, _, err := arrangeTensors(tensors)
+	return err
+}
+
+// arrangeTensors validates tensors. It returns a sorted copy, with the offset of each in the flat vector and then that vector's length.
+func arrangeTensors(tensors []Tensor) (sorted []Tensor, offsets []int, err error) {
 	if len(tensors) > MaxTensorCount {
-		return nil, fmt.Errorf("tensor count is %d, expected at most %d", len(tensors), MaxTensorCount)
+		return nil, nil, fmt.Errorf("tensor count is %d, expected at most %d", len(tensors), MaxTensorCount)
 	}
 	tensors = slices.Clone(tensors)
 	slices.SortFunc(tensors, func(a, b Tensor) int { return cmp.Compare(a.Name, b.Name) })
 
-	offsets := make([]int, len(tensors)+1)
+	offsets = make([]int, len(tensors)+1)
 	for index, tensor := range tensors {
 		elementCount, err := tensor.countElements()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if index > 0 && tensor.Name == tensors[index-1].Name {
-			return nil, fmt.Errorf("tensor %q appears twice", tensor.Name)
+			return nil, nil, fmt.Errorf("tensor %q appears twice", tensor.Name)
 		}
 		if tensor.Values != nil && len(tensor.Values) != elementCount {
-			return nil, fmt.Errorf("tensor %q has %d values, expected %d for shape %v",
+			return nil, nil, fmt.Errorf("tensor %q has %d values, expected %d for shape %v",
 				tensor.Name, len(tensor.Values), elementCount, tensor.Shape)
 		}
-		if err := tensor.checkFinite(); err != nil {
-			return nil, err
+		if err := checkFinite(tensor.Name, tensor.Values, 0); err != nil {
+			return nil, nil, err
 		}
 		offsets[index+1] = offsets[index] + elementCount
 	}
 	parameterCount := offsets[len(tensors)]
 	if parameterCount < 1 || parameterCount > quantization.MaxParameterCount {
-		return nil, fmt.Errorf("parameter_count is %d, expected 1 to %d", parameterCount, quantization.MaxParameterCount)
+		return nil, nil, fmt.Errorf("parameter_count is %d, expected 1 to %d", parameterCount, quantization.MaxParameterCount)
 	}
+	return tensors, offsets, nil
+}
 
+// newModel is New. weights, unless it is nil, becomes the flat vector, and must have its length.
+func newModel(tensors []Tensor, weights []float32) (*Model, error) {
+	tensors, offsets, err := arrangeTensors(tensors)
+	if err != nil {
+		return nil, err
+	}
 	if weights == nil {
-		weights = make([]float32, parameterCount)
+		weights = make([]float32, offsets[len(tensors)])
 	}
 	for index, tensor := range tensors {
 		values := slices.Clip(weights[offsets[index]:offsets[index+1]])
@@ -123,9 +137,10 @@ func (tensor Tensor) countElements() (int, error) {
 	return elementCount, nil
 }
 
-func (tensor Tensor) checkFinite() error {
-	if index := findNonFinite(tensor.Values); index >= 0 {
-		return fmt.Errorf("tensor %q has %v at index %d, expected a finite value", tensor.Name, tensor.Values[index], index)
+// checkFinite takes the values of a tensor from firstIndex on.
+func checkFinite(name string, values []float32, firstIndex int) error {
+	if index := findNonFinite(values); index >= 0 {
+		return fmt.Errorf("tensor %q has %v at index %d, expected a finite value", name, values[index], firstIndex+index)
 	}
 	return nil
 }

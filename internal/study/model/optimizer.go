@@ -37,6 +37,8 @@ type Optimizer struct {
 	// FixedDivisor, if not 0, divides the gradient sum instead of the noised count.
 	// The exact count is never available here, so the divisor cannot leak it.
 	FixedDivisor float64
+	// WeightDecay multiplies w by 1 - LearningRate*WeightDecay before the step. It does not enter the moments.
+	WeightDecay float64
 }
 
 // Validate returns an error that names the first invalid field.
@@ -48,6 +50,10 @@ func (optimizer Optimizer) Validate() error {
 		if err := validatePositive("divisor", optimizer.FixedDivisor); err != nil {
 			return err
 		}
+	}
+	if !(optimizer.WeightDecay >= 0 && optimizer.computeRetention() > 0) {
+		return fmt.Errorf("weight_decay is %v, expected at least 0 and less than 1 / learning_rate, which is %v",
+			optimizer.WeightDecay, 1/optimizer.LearningRate)
 	}
 	switch optimizer.Algorithm {
 	case SGD:
@@ -65,10 +71,12 @@ func (optimizer Optimizer) Validate() error {
 	}
 }
 
+// The range of a setting that must be positive.
+const minPositiveValue, maxPositiveValue = 1e-30, 1e30
+
 func validatePositive(field string, value float64) error {
-	const minValue, maxValue = 1e-30, 1e30
-	if !(value >= minValue && value <= maxValue) {
-		return fmt.Errorf("optimizer %s is %v, expected %v to %v", field, value, minValue, maxValue)
+	if !(value >= minPositiveValue && value <= maxPositiveValue) {
+		return fmt.Errorf("optimizer %s is %v, expected %v to %v", field, value, minPositiveValue, maxPositiveValue)
 	}
 	return nil
 }
@@ -87,42 +95,55 @@ func validateDecay(field string, value float64) error {
 // The round is already charged when this runs, so a value that overflows
 // float32 saturates instead of failing the round.
 func (optimizer Optimizer) ApplyUpdate(model *Model, encodedState []byte, sum quantization.Sum) (*Model, []byte, error) {
-	weights, state, err := optimizer.computeUpdate(model, encodedState, sum)
+	stored, err := optimizer.checkUpdate(model, encodedState, sum)
+	if err != nil {
+		return nil, nil, err
+	}
+	weights := make([]float32, len(model.weights))
+	state, err := optimizer.updateRange(weights, nil, model, stored, sum, 0)
 	if err != nil {
 		return nil, nil, err
 	}
 	return model.replaceWeights(weights), state.encode(), nil
 }
 
-func (optimizer Optimizer) computeUpdate(model *Model, encodedState []byte, sum quantization.Sum) ([]float32, optimizerState, error) {
+// checkUpdate makes the checks that precede updateRange.
+func (optimizer Optimizer) checkUpdate(model *Model, encodedState []byte, sum quantization.Sum) (storedState, error) {
 	if err := optimizer.Validate(); err != nil {
-		return nil, optimizerState{}, err
+		return storedState{}, err
 	}
 	if len(sum.Gradient) != len(model.weights) {
-		return nil, optimizerState{}, fmt.Errorf("gradient length is %d, expected parameter_count %d", len(sum.Gradient), len(model.weights))
+		return storedState{}, fmt.Errorf("gradient length is %d, expected parameter_count %d", len(sum.Gradient), len(model.weights))
 	}
-	state, err := optimizer.decodeState(encodedState, len(model.weights))
-	if err != nil {
-		return nil, optimizerState{}, err
+	if divisor := optimizer.computeDivisor(sum); !(divisor <= math.MaxFloat64) {
+		return storedState{}, fmt.Errorf("divisor is %v, expected a finite value", divisor)
 	}
-	divisor := optimizer.computeDivisor(sum)
-	if !(divisor <= math.MaxFloat64) {
-		return nil, optimizerState{}, fmt.Errorf("divisor is %v, expected a finite value", divisor)
+	return optimizer.parseState(encodedState, len(model.weights))
+}
+
+// updateRange fills nextWeights with the weights from start on, and returns their next state, which may use the memory of
+// momentBuffer. The range must split no block of a step.
+func (optimizer Optimizer) updateRange(
+	nextWeights, momentBuffer []float32, model *Model, stored storedState, sum quantization.Sum, start int,
+) (optimizerState, error) {
+	end := start + len(nextWeights)
+	state := stored.readRange(momentBuffer, start, end)
+	if err := state.checkMoments(start, end); err != nil {
+		return optimizerState{}, err
 	}
-	for index, value := range sum.Gradient {
+	weights, gradient := model.weights[start:end], sum.Gradient[start:end]
+	for index, value := range gradient {
 		if !(math.Abs(value) <= math.MaxFloat32) {
-			return nil, optimizerState{}, fmt.Errorf("gradient is %v at index %d, expected a value in the range of float32", value, index)
+			return optimizerState{}, fmt.Errorf("gradient is %v at index %d, expected a value in the range of float32", value, start+index)
 		}
 	}
-
 	state.stepCount++
-	weights := make([]float32, len(model.weights))
 	if optimizer.Algorithm == Adam {
-		optimizer.stepAdam(weights, model.weights, state, sum.Gradient, divisor)
+		optimizer.stepAdam(nextWeights, weights, state, gradient, optimizer.computeDivisor(sum))
 	} else {
-		optimizer.stepSGD(weights, model.weights, state, sum.Gradient, divisor)
+		optimizer.stepSGD(nextWeights, weights, state, gradient, optimizer.computeDivisor(sum))
 	}
-	return weights, state, nil
+	return state, nil
 }
 
 // computeDivisor floors the noised count at its own standard deviation. A count
@@ -135,23 +156,28 @@ func (optimizer Optimizer) computeDivisor(sum quantization.Sum) float64 {
 	return max(sum.NoisedCount, sum.CountStandardDeviation, 1)
 }
 
+// computeRetention returns the factor by which WeightDecay multiplies a weight. Without decay it is 1, which changes no bit.
+func (optimizer Optimizer) computeRetention() float64 {
+	return 1 - float64(optimizer.LearningRate*optimizer.WeightDecay)
+}
+
 // In stepSGD and stepAdam, the float64 conversion around each product forbids a fused multiply-add.
 
 func (optimizer Optimizer) stepSGD(nextWeights, weights []float32, state optimizerState, gradientSum []float64, divisor float64) {
-	velocities := state.moments
+	velocities, retention := state.moments, optimizer.computeRetention()
 	for index, weight := range weights {
 		velocity := gradientSum[index] / divisor
 		if len(velocities) > 0 {
 			velocity += float64(optimizer.Momentum * float64(velocities[index]))
 			velocities[index] = saturateToFloat32(velocity)
 		}
-		nextWeights[index] = saturateToFloat32(float64(weight) - float64(optimizer.LearningRate*velocity))
+		nextWeights[index] = saturateToFloat32(float64(retention*float64(weight)) - float64(optimizer.LearningRate*velocity))
 	}
 }
 
 func (optimizer Optimizer) stepAdam(nextWeights, weights []float32, state optimizerState, gradientSum []float64, divisor float64) {
 	firstMoments, secondMoments := state.moments[:len(weights)], state.moments[len(weights):]
-	beta1, beta2 := optimizer.Beta1, optimizer.Beta2
+	beta1, beta2, retention := optimizer.Beta1, optimizer.Beta2, optimizer.computeRetention()
 	stepSize, secondCorrection := optimizer.computeAdamCorrections(state.stepCount)
 	for index, weight := range weights {
 		gradient := gradientSum[index] / divisor
@@ -159,7 +185,7 @@ func (optimizer Optimizer) stepAdam(nextWeights, weights []float32, state optimi
 		second := float64(beta2*float64(secondMoments[index])) + float64((1-beta2)*gradient*gradient)
 		firstMoments[index], secondMoments[index] = saturateToFloat32(first), saturateToFloat32(second)
 		step := stepSize * first / (math.Sqrt(second/secondCorrection) + optimizer.Epsilon)
-		nextWeights[index] = saturateToFloat32(float64(weight) - step)
+		nextWeights[index] = saturateToFloat32(float64(retention*float64(weight)) - step)
 	}
 }
 

@@ -126,18 +126,19 @@ func TestApplyUpdateNamesInvalidInput(t *testing.T) {
 
 func buildCorruptAdamStates() map[string][]byte {
 	return map[string][]byte{
-		"format version is 3":       {3},
-		"size is 14 bytes":          optimizerState{Adam, 1, []float32{0}}.encode(),
-		"algorithm is 1":            optimizerState{SGD, 1, []float32{0, 0}}.encode(),
-		"cannot be incremented":     optimizerState{Adam, math.MaxUint64, []float32{0, 0}}.encode(),
-		"moment 0 is NaN":           optimizerState{Adam, 1, []float32{float32(math.NaN()), 0}}.encode(),
-		"second moment is negative": optimizerState{Adam, 1, []float32{0, -1}}.encode(),
+		"format version is 3":            {3},
+		"size is 14 bytes":               optimizerState{Adam, 1, []float32{0}}.encode(),
+		"algorithm is 1":                 optimizerState{SGD, 1, []float32{0, 0}}.encode(),
+		"cannot be incremented":          optimizerState{Adam, math.MaxUint64, []float32{0, 0}}.encode(),
+		"moment 0 of parameter 0 is NaN": optimizerState{Adam, 1, []float32{float32(math.NaN()), 0}}.encode(),
+		"second moment is negative":      optimizerState{Adam, 1, []float32{0, -1}}.encode(),
 	}
 }
 
 func TestCorruptStateIsRefused(t *testing.T) {
 	for expected, state := range buildCorruptAdamStates() {
-		if _, err := defaultAdam.decodeState(state, 1); !errors.Is(err, ErrCorruptState) || !strings.Contains(err.Error(), expected) {
+		_, _, err := defaultAdam.ApplyUpdate(buildVectorModel(t, 0), state, quantization.Sum{Gradient: []float64{0}})
+		if !errors.Is(err, ErrCorruptState) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected ErrCorruptState with %q", err, expected)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 )
 
@@ -84,41 +85,14 @@ func wrapDecodeError(model *Model, err error) (*Model, error) {
 }
 
 func decodeSafetensors(file []byte, mayAlias bool) (*Model, error) {
-	if len(file) < headerLengthSize || len(file) > MaxEncodedSize {
-		return nil, fmt.Errorf("file size is %d bytes, expected %d to %d", len(file), headerLengthSize, MaxEncodedSize)
-	}
-	headerLength, body := binary.LittleEndian.Uint64(file), file[headerLengthSize:]
-	if maxLength := min(len(body), maxHeaderSize); headerLength > uint64(maxLength) {
-		return nil, fmt.Errorf("header length is %d, expected at most %d: the file is truncated or in another format",
-			headerLength, maxLength)
-	}
-	entries, err := parseHeader(body[:headerLength])
+	headerLength, err := parseHeaderLength(file, len(file))
 	if err != nil {
-		return nil, fmt.Errorf("header: %w", err)
+		return nil, err
 	}
-	slices.SortFunc(entries, func(a, b headerEntry) int { return cmp.Compare(a.DataOffsets[0], b.DataOffsets[0]) })
-
-	data, offset := body[headerLength:], 0
-	tensors, offsetsByName := make([]Tensor, len(entries)), make(map[string]int, len(entries))
-	for index, entry := range entries {
-		tensor := Tensor{Name: entry.name, Shape: entry.Shape}
-		elementCount, err := tensor.countElements()
-		if err != nil {
-			return nil, err
-		}
-		end := offset + float32Size*elementCount
-		if entry.DataOffsets[0] != offset || entry.DataOffsets[1] != end {
-			return nil, fmt.Errorf("tensor %q has data_offsets %v, expected [%d %d]", entry.name, entry.DataOffsets, offset, end)
-		}
-		if end > len(data) {
-			return nil, fmt.Errorf("tensor %q ends at offset %d, but the data has %d bytes: the file is truncated",
-				entry.name, end, len(data))
-		}
-		offsetsByName[entry.name] = offset
-		tensors[index], offset = tensor, end
-	}
-	if offset != len(data) {
-		return nil, fmt.Errorf("data has %d bytes, expected %d", len(data), offset)
+	data := file[headerLengthSize+headerLength:]
+	tensors, offsetsByName, err := parseLayout(file[headerLengthSize:][:headerLength], len(data))
+	if err != nil {
+		return nil, err
 	}
 
 	// The values go straight into the model's vector, which spares each client a copy in each round.
@@ -134,11 +108,106 @@ func decodeSafetensors(file []byte, mayAlias bool) (*Model, error) {
 		if aliased == nil {
 			readFloats(tensor.Values, data[offsetsByName[tensor.Name]:])
 		}
-		if err := tensor.checkFinite(); err != nil {
+		if err := checkFinite(tensor.Name, tensor.Values, 0); err != nil {
 			return nil, err
 		}
 	}
 	return model, nil
+}
+
+// parseHeaderLength reads the start of a file of fileSize bytes.
+func parseHeaderLength(prefix []byte, fileSize int) (int, error) {
+	if fileSize < headerLengthSize || fileSize > MaxEncodedSize {
+		return 0, fmt.Errorf("file size is %d bytes, expected %d to %d", fileSize, headerLengthSize, MaxEncodedSize)
+	}
+	headerLength := binary.LittleEndian.Uint64(prefix)
+	if maxLength := min(fileSize-headerLengthSize, maxHeaderSize); headerLength > uint64(maxLength) {
+		return 0, fmt.Errorf("header length is %d, expected at most %d: the file is truncated or in another format",
+			headerLength, maxLength)
+	}
+	return int(headerLength), nil
+}
+
+// parseLayout returns the tensors in the file's order and without values, and checks that they fill dataSize bytes.
+func parseLayout(header []byte, dataSize int) (tensors []Tensor, offsetsByName map[string]int, err error) {
+	entries, err := parseHeader(header)
+	if err != nil {
+		return nil, nil, fmt.Errorf("header: %w", err)
+	}
+	slices.SortFunc(entries, func(a, b headerEntry) int { return cmp.Compare(a.DataOffsets[0], b.DataOffsets[0]) })
+
+	offset := 0
+	tensors, offsetsByName = make([]Tensor, len(entries)), make(map[string]int, len(entries))
+	for index, entry := range entries {
+		tensor := Tensor{Name: entry.name, Shape: entry.Shape}
+		elementCount, err := tensor.countElements()
+		if err != nil {
+			return nil, nil, err
+		}
+		end := offset + float32Size*elementCount
+		if entry.DataOffsets[0] != offset || entry.DataOffsets[1] != end {
+			return nil, nil, fmt.Errorf("tensor %q has data_offsets %v, expected [%d %d]", entry.name, entry.DataOffsets, offset, end)
+		}
+		if end > dataSize {
+			return nil, nil, fmt.Errorf("tensor %q ends at offset %d, but the data has %d bytes: the file is truncated",
+				entry.name, end, dataSize)
+		}
+		offsetsByName[entry.name] = offset
+		tensors[index], offset = tensor, end
+	}
+	if offset != dataSize {
+		return nil, nil, fmt.Errorf("data has %d bytes, expected %d", dataSize, offset)
+	}
+	return tensors, offsetsByName, nil
+}
+
+// scanValueCount is the number of values that ScanSafetensors holds at a time.
+const scanValueCount = 1 << 14
+
+// ScanSafetensors reads a whole file of fileSize bytes, and checks its layout and values without keeping them. It returns the
+// tensors in order of name and without values. A name may be repeated.
+func ScanSafetensors(file io.Reader, fileSize int) ([]Tensor, error) {
+	tensors, err := scanSafetensors(file, fileSize)
+	if err != nil {
+		return nil, fmt.Errorf("decode safetensors: %w", err)
+	}
+	return tensors, nil
+}
+
+func scanSafetensors(file io.Reader, fileSize int) ([]Tensor, error) {
+	prefix := make([]byte, min(headerLengthSize, fileSize))
+	if _, err := io.ReadFull(file, prefix); err != nil {
+		return nil, err
+	}
+	headerLength, err := parseHeaderLength(prefix, fileSize)
+	if err != nil {
+		return nil, err
+	}
+	header := make([]byte, headerLength)
+	if _, err := io.ReadFull(file, header); err != nil {
+		return nil, err
+	}
+	dataSize := fileSize - headerLengthSize - headerLength
+	tensors, _, err := parseLayout(header, dataSize)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]float32, min(scanValueCount, dataSize/float32Size))
+	for _, tensor := range tensors {
+		elementCount, _ := tensor.countElements() // parseLayout has validated the shape.
+		for start := 0; start < elementCount; start += len(values) {
+			window := values[:min(len(values), elementCount-start)]
+			if _, err := io.ReadFull(file, viewBytes(window)); err != nil {
+				return nil, err
+			}
+			readFloats(window, viewBytes(window))
+			if err := checkFinite(tensor.Name, window, start); err != nil {
+				return nil, err
+			}
+		}
+	}
+	slices.SortFunc(tensors, func(a, b Tensor) int { return cmp.Compare(a.Name, b.Name) })
+	return tensors, nil
 }
 
 // parseHeader reads entry by entry, because unmarshaling into a map would hide a duplicate name.
@@ -200,7 +269,7 @@ func viewBytes(values []float32) []byte {
 
 func appendFloats(buffer []byte, values []float32) []byte {
 	if !cpu.IsBigEndian {
-		return append(buffer, viewBytes(values)...)
+		return kernel.AppendVector(buffer, viewBytes(values))
 	}
 	for _, value := range values {
 		buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(value))

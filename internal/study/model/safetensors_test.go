@@ -138,6 +138,11 @@ func FuzzDecodeSafetensors(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, file []byte) {
 		model, err := DecodeSafetensors(file)
+		tensors, scanErr := ScanSafetensors(bytes.NewReader(file), len(file))
+		// Only the decoder refuses a repeated name, or a model without tensors.
+		if (err == nil) != (scanErr == nil && CheckTensors(tensors) == nil) {
+			t.Fatalf("the decoder's error is %v, and the scanner's %v", err, scanErr)
+		}
 		if err != nil {
 			return
 		}

@@ -42,15 +42,14 @@ func (state optimizerState) encode() []byte {
 	return appendFloats(state.encodeHeader(exactStateVersion), state.moments)
 }
 
-// encodeRoundedState rounds each moment relative to the noise that one step adds to it, since its errors accumulate as that
-// noise does. deviation is that of the gradient. It overwrites state.moments.
-func (optimizer Optimizer) encodeRoundedState(state optimizerState, deviation float64) []byte {
+// roundMoments returns a step from zeros for each vector of state. It rounds each moment relative to the noise that one step
+// adds to it, since its errors accumulate as that noise does. deviation is that of the gradient. It overwrites state.moments.
+func (optimizer Optimizer) roundMoments(state optimizerState, deviation float64) [][]byte {
 	if len(state.moments) == 0 {
-		return state.encode()
+		return nil
 	}
-	encoded := state.encodeHeader(roundedStateVersion)
 	if optimizer.Algorithm != Adam {
-		return appendStep(encoded, nil, state.moments, repeatDeviation(halfVariance*deviation))
+		return [][]byte{encodeStep(nil, state.moments, repeatDeviation(halfVariance*deviation))}
 	}
 	// The noise of a second moment grows with the gradient, and that of its root does not: it is at least (1 - Beta2) / √2
 	// deviations. A second moment itself would also round to zero before its first moment does, and so blow up the next step.
@@ -58,8 +57,86 @@ func (optimizer Optimizer) encodeRoundedState(state optimizerState, deviation fl
 	for index, second := range roots {
 		roots[index] = float32(math.Sqrt(float64(second)))
 	}
-	encoded = appendStep(encoded, nil, firstMoments, repeatDeviation(halfVariance*(1-optimizer.Beta1)*deviation))
-	return appendStep(encoded, nil, roots, repeatDeviation((1-optimizer.Beta2)/math.Sqrt2*deviation))
+	return [][]byte{
+		encodeStep(nil, firstMoments, repeatDeviation(halfVariance*(1-optimizer.Beta1)*deviation)),
+		encodeStep(nil, roots, repeatDeviation((1-optimizer.Beta2)/math.Sqrt2*deviation)),
+	}
+}
+
+// storedState is a serialized state, from which any range of the parameters can be read. It aliases the serialization.
+type storedState struct {
+	algorithm Algorithm
+	stepCount uint64
+	// vectors has one element for each moment. Those of the initial state are zero.
+	vectors []storedVector
+}
+
+type storedVector struct {
+	// encoded is a step if table is set, and otherwise the values.
+	encoded []byte
+	table   *StepTable
+}
+
+// parseVectors takes a state that has a header.
+func parseVectors(encoded []byte, vectorCount, parameterCount int) (storedState, error) {
+	state := storedState{Algorithm(encoded[1]), binary.LittleEndian.Uint64(encoded[2:]), make([]storedVector, vectorCount)}
+	rest, vectorSize := encoded[stateHeaderSize:], float32Size*parameterCount
+	if expectedSize := stateHeaderSize + vectorCount*vectorSize; encoded[0] == exactStateVersion && len(encoded) != expectedSize {
+		return state, fmt.Errorf("%w: size is %d bytes, expected %d", ErrCorruptState, len(encoded), expectedSize)
+	}
+	for index := range state.vectors {
+		if encoded[0] == roundedStateVersion {
+			table, err := parseStepTable(rest)
+			if err != nil {
+				return state, fmt.Errorf("%w: %w", ErrCorruptState, err)
+			}
+			if table.valueCount != parameterCount || table.getStepSize() > len(rest) {
+				return state, fmt.Errorf("%w: a vector has %d values in at most %d bytes, expected %d in %d",
+					ErrCorruptState, table.valueCount, len(rest), parameterCount, table.getStepSize())
+			}
+			state.vectors[index].table, vectorSize = table, table.getStepSize()
+		}
+		state.vectors[index].encoded, rest = rest[:vectorSize], rest[vectorSize:]
+	}
+	if len(rest) > 0 {
+		return state, fmt.Errorf("%w: %d bytes follow its last vector", ErrCorruptState, len(rest))
+	}
+	return state, nil
+}
+
+// readRange returns the state of the parameters [start, end), which must split no block of a step. It may use the memory of buffer.
+func (stored storedState) readRange(buffer []float32, start, end int) optimizerState {
+	momentCount, part := len(stored.vectors)*(end-start), Range{float32Size * start, float32Size * end}
+	state := optimizerState{stored.algorithm, stored.stepCount, slices.Grow(buffer[:0], momentCount)[:momentCount]}
+	clear(state.moments)
+	for index, vector := range stored.vectors {
+		values := state.moments[index*(end-start):][:end-start]
+		if vector.table == nil {
+			if vector.encoded != nil {
+				readFloats(values, vector.encoded[part.Start:])
+			}
+			continue
+		}
+		vectorSize := float32Size * vector.table.valueCount
+		vector.table.ApplyLevels(vectorSize, part.Start, viewBytes(values), vector.encoded[vector.table.FindLevels(vectorSize, part).Start:])
+		readFloats(values, viewBytes(values))
+		// Only Adam has a second vector.
+		for position := 0; index == 1 && position < len(values); position++ {
+			values[position] = saturateToFloat32(float64(values[position]) * float64(values[position]))
+		}
+	}
+	return state
+}
+
+// checkMoments takes the state of the parameters [start, end).
+func (state optimizerState) checkMoments(start, end int) error {
+	if index := findNonFinite(state.moments); index >= 0 {
+		return fmt.Errorf("%w: moment %d of parameter %d is %v", ErrCorruptState, index/(end-start), start+index%(end-start), state.moments[index])
+	}
+	if state.algorithm == Adam && slices.Min(state.moments[end-start:]) < 0 {
+		return fmt.Errorf("%w: a second moment is negative", ErrCorruptState)
+	}
+	return nil
 }
 
 // ExpandState returns the exact state with the values of encoded, the state of a model with parameterCount. An aggregator of
@@ -68,34 +145,15 @@ func ExpandState(encoded []byte, parameterCount int) ([]byte, error) {
 	if len(encoded) < stateHeaderSize || encoded[0] != roundedStateVersion {
 		return encoded, nil
 	}
-	vectorCount, vectorSize := 1, float32Size*parameterCount
+	vectorCount := 1
 	if Algorithm(encoded[1]) == Adam {
 		vectorCount = 2
 	}
-	expanded := make([]byte, stateHeaderSize+vectorCount*vectorSize)
-	copy(expanded, encoded[:stateHeaderSize])
-	expanded[0] = exactStateVersion
-	steps := encoded[stateHeaderSize:]
-	for vector := range slices.Chunk(expanded[stateHeaderSize:], vectorSize) {
-		table, err := parseStepTable(steps)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrCorruptState, err)
-		}
-		if table.valueCount != parameterCount || table.getStepSize() > len(steps) {
-			return nil, fmt.Errorf("%w: a vector has %d values in at most %d bytes, expected %d in %d",
-				ErrCorruptState, table.valueCount, len(steps), parameterCount, table.getStepSize())
-		}
-		table.applyWhole(vector, steps)
-		steps = steps[table.getStepSize():]
+	stored, err := parseVectors(encoded, vectorCount, parameterCount)
+	if err != nil {
+		return nil, err
 	}
-	if len(steps) > 0 {
-		return nil, fmt.Errorf("%w: %d bytes follow its last vector", ErrCorruptState, len(steps))
-	}
-	for roots := expanded[stateHeaderSize+vectorSize:]; len(roots) > 0; roots = roots[float32Size:] {
-		root := math.Float32frombits(binary.LittleEndian.Uint32(roots))
-		binary.LittleEndian.PutUint32(roots, math.Float32bits(saturateToFloat32(float64(root)*float64(root))))
-	}
-	return expanded, nil
+	return stored.readRange(nil, 0, parameterCount).encode(), nil
 }
 
 // CountMoments returns the number of float32 values in the state for each parameter.
@@ -109,39 +167,25 @@ func (optimizer Optimizer) CountMoments() int {
 	return 0
 }
 
-// decodeState returns the initial state if encoded is empty.
-func (optimizer Optimizer) decodeState(encoded []byte, parameterCount int) (optimizerState, error) {
-	momentCount := optimizer.CountMoments() * parameterCount
-	if len(encoded) == 0 {
-		return optimizerState{algorithm: optimizer.Algorithm, moments: make([]float32, momentCount)}, nil
-	}
-	if encoded[0] != exactStateVersion && encoded[0] != roundedStateVersion {
-		return optimizerState{}, fmt.Errorf("%w: format version is %d, expected %d or %d",
+// parseState returns the initial state if encoded is empty. It does not check the moments.
+func (optimizer Optimizer) parseState(encoded []byte, parameterCount int) (storedState, error) {
+	switch {
+	case len(encoded) == 0:
+		return storedState{algorithm: optimizer.Algorithm, vectors: make([]storedVector, optimizer.CountMoments())}, nil
+	case encoded[0] != exactStateVersion && encoded[0] != roundedStateVersion:
+		return storedState{}, fmt.Errorf("%w: format version is %d, expected %d or %d",
 			ErrCorruptState, encoded[0], exactStateVersion, roundedStateVersion)
+	case len(encoded) < stateHeaderSize:
+		return storedState{}, fmt.Errorf("%w: size is %d bytes, expected at least %d", ErrCorruptState, len(encoded), stateHeaderSize)
 	}
-	encoded, err := ExpandState(encoded, parameterCount)
-	if err != nil {
-		return optimizerState{}, err
-	}
-	if expectedSize := stateHeaderSize + float32Size*momentCount; len(encoded) != expectedSize {
-		return optimizerState{}, fmt.Errorf("%w: size is %d bytes, expected %d", ErrCorruptState, len(encoded), expectedSize)
-	}
-	state := optimizerState{
-		algorithm: Algorithm(encoded[1]),
-		stepCount: binary.LittleEndian.Uint64(encoded[2:]),
-		moments:   decodeFloats(encoded[stateHeaderSize:]),
-	}
-	if state.algorithm != optimizer.Algorithm {
-		return optimizerState{}, fmt.Errorf("%w: algorithm is %d, expected %d", ErrCorruptState, state.algorithm, optimizer.Algorithm)
-	}
-	if state.stepCount == math.MaxUint64 {
-		return optimizerState{}, fmt.Errorf("%w: step count %d cannot be incremented", ErrCorruptState, state.stepCount)
-	}
-	if index := findNonFinite(state.moments); index >= 0 {
-		return optimizerState{}, fmt.Errorf("%w: moment %d is %v", ErrCorruptState, index, state.moments[index])
-	}
-	if state.algorithm == Adam && slices.Min(state.moments[parameterCount:]) < 0 {
-		return optimizerState{}, fmt.Errorf("%w: a second moment is negative", ErrCorruptState)
+	state, err := parseVectors(encoded, optimizer.CountMoments(), parameterCount)
+	switch {
+	case err != nil:
+		return storedState{}, err
+	case state.algorithm != optimizer.Algorithm:
+		return storedState{}, fmt.Errorf("%w: algorithm is %d, expected %d", ErrCorruptState, state.algorithm, optimizer.Algorithm)
+	case state.stepCount == math.MaxUint64:
+		return storedState{}, fmt.Errorf("%w: step count %d cannot be incremented", ErrCorruptState, state.stepCount)
 	}
 	return state, nil
 }

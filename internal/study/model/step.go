@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
 )
@@ -51,12 +51,11 @@ func countTableBytes(valueCount int) int {
 	return stepPrefixSize + blockEntrySize*countBlocks(valueCount)
 }
 
-// appendStep appends the step from last, which is nil for zeros, to nearly target. getDeviation returns the least standard
+// encodeStep returns the step from last, which is nil for zeros, to nearly target. getDeviation returns the least standard
 // deviation of the noise in target[start:end]. That determines a block's scale, and its largest change its bit width.
-func appendStep(encoded []byte, last, target []float32, getDeviation func(start, end int) float64) []byte {
+func encodeStep(last, target []float32, getDeviation func(start, end int) float64) []byte {
 	// Pure noise takes 6 bits a value.
-	encoded = slices.Grow(encoded, countTableBytes(len(target))+len(target))
-	encoded = binary.LittleEndian.AppendUint32(append(encoded, stepFormatVersion), uint32(len(target)))
+	encoded := appendStepPrefix(make([]byte, 0, countTableBytes(len(target))+len(target)), len(target))
 	entryOffset := len(encoded)
 	encoded = append(encoded, make([]byte, blockEntrySize*countBlocks(len(target)))...)
 	var zeros [blockLength]float32
@@ -77,6 +76,28 @@ func appendStep(encoded []byte, last, target []float32, getDeviation func(start,
 		}
 		encoded[entryOffset] = byte(bitWidth)
 		binary.LittleEndian.PutUint16(encoded[entryOffset+1:], scaleBits)
+	}
+	return encoded
+}
+
+func appendStepPrefix(encoded []byte, valueCount int) []byte {
+	return binary.LittleEndian.AppendUint32(append(encoded, stepFormatVersion), uint32(valueCount))
+}
+
+// appendJoinedStep appends the step of a vector, given those of its consecutive ranges. All but the last have whole blocks.
+func appendJoinedStep(encoded []byte, steps [][]byte) []byte {
+	valueCount, sizeBytes := 0, 0
+	tableSizes := make([]int, len(steps))
+	for index, step := range steps {
+		rangeLength := int(binary.LittleEndian.Uint32(step[1:]))
+		valueCount, sizeBytes, tableSizes[index] = valueCount+rangeLength, sizeBytes+len(step), countTableBytes(rangeLength)
+	}
+	encoded = appendStepPrefix(kernel.GrowVector(encoded, sizeBytes), valueCount)
+	for index, step := range steps {
+		encoded = append(encoded, step[stepPrefixSize:tableSizes[index]]...)
+	}
+	for index, step := range steps {
+		encoded = append(encoded, step[tableSizes[index]:]...)
 	}
 	return encoded
 }
@@ -154,6 +175,25 @@ func ParseStepTable(prefix []byte, stepSize, fileSize int) (*StepTable, error) {
 	return table, err
 }
 
+// CountStepValues reads and checks the table of a step of stepSize bytes, and returns the number of values that it changes.
+func CountStepValues(step io.Reader, stepSize int) (int, error) {
+	prefix := make([]byte, min(stepPrefixSize, stepSize))
+	_, err := io.ReadFull(step, prefix)
+	if err == nil && len(prefix) == stepPrefixSize {
+		tableSize := countTableBytes(int(min(binary.LittleEndian.Uint32(prefix[1:]), MaxEncodedSize)))
+		prefix = append(prefix, make([]byte, min(tableSize, stepSize)-stepPrefixSize)...)
+		_, err = io.ReadFull(step, prefix[stepPrefixSize:])
+	}
+	if err != nil {
+		return 0, err
+	}
+	table, err := ParseStepTable(prefix, stepSize, MaxEncodedSize)
+	if err != nil {
+		return 0, err
+	}
+	return table.valueCount, nil
+}
+
 func (table *StepTable) getEntry(block int) (bitWidth int, scale float32) {
 	entry := table.entries[blockEntrySize*block:]
 	return int(entry[0]), decodeScale(binary.LittleEndian.Uint16(entry[1:]))
@@ -221,7 +261,7 @@ func ApplyStep(file, step []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := slices.Clone(file)
+	next := kernel.AppendVector(nil, file)
 	table.applyWhole(next, step)
 	return next, nil
 }

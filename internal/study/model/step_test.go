@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -157,13 +158,27 @@ func TestExpandedStateContinuesAsTheRoundedOne(t *testing.T) {
 	}
 }
 
+func TestVersionDoesNotDependOnTheWorkers(t *testing.T) {
+	const parameterCount = 2*minWorkerLength + 7
+	last, sum := buildZeroVersion(parameterCount), drawSum(rand.New(rand.NewPCG(5, 6)), parameterCount, 0)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	expected := testutil.Must(defaultAdam.ComputeNextVersion(last, sum, 1))
+	runtime.GOMAXPROCS(4)
+	next := testutil.Must(defaultAdam.ComputeNextVersion(last, sum, 1))
+	if !bytes.Equal(testutil.Must(ApplyStep(last.File, next.Step)), expected.File) || !bytes.Equal(next.File, expected.File) ||
+		!bytes.Equal(next.OptimizerState, expected.OptimizerState) {
+		t.Error("two workers compute another version than one")
+	}
+}
+
 func FuzzApplyStep(f *testing.F) {
 	const parameterCount = blockLength + 3
 	file, target := buildZeroVersion(parameterCount).File, make([]float32, parameterCount)
 	target[1], target[blockLength] = 5, 1e30
-	f.Add(appendStep(nil, nil, target, repeatDeviation(1)), uint16(70), uint16(2100))
+	f.Add(encodeStep(nil, target, repeatDeviation(1)), uint16(70), uint16(2100))
 	f.Fuzz(func(t *testing.T, step []byte, start, length uint16) {
-		_, _ = optimizersByName["momentum"].decodeState(append(optimizerState{algorithm: SGD}.encodeHeader(roundedStateVersion), step...), parameterCount)
+		_, _ = ExpandState(append(optimizerState{algorithm: SGD}.encodeHeader(roundedStateVersion), step...), parameterCount)
+		_, _ = CountStepValues(bytes.NewReader(step), len(step))
 		whole, err := ApplyStep(file, step)
 		if err != nil {
 			return

@@ -1,6 +1,8 @@
 package studyfile
 
 import (
+	"fmt"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
 
@@ -15,11 +17,17 @@ const (
 const (
 	optimizerTable    = "optimizer"
 	evaluationTable   = "evaluation"
+	dataTable         = "data"
+	statisticsKey     = "statistics"
+	kindKey           = "kind"
 	algorithmKey      = "optimizer.algorithm"
 	initialWeightsKey = "initial_weights"
 
 	algorithmSGD  = "sgd"
 	algorithmAdam = "adam"
+
+	kindTraining   = "training"
+	kindStatistics = "statistics"
 )
 
 // constraint is a check that only the file can make, because a StudySpec does not tell zero from absent.
@@ -39,15 +47,30 @@ type binding struct {
 	constraint constraint
 }
 
-// bindSettings returns the keys of spec, which must have an optimizer algorithm, in documented order.
+// assign stores a decoded TOML value. On failure it returns what was expected.
+func (bound binding) assign(value any) (expected string) {
+	if expected = assignValue(bound.target, value); expected == "" && bound.constraint == nonzero && (value == int64(0) || value == 0.0) {
+		return "more than 0"
+	}
+	return expected
+}
+
+// bindSettings returns the keys of spec in documented order. Unless spec has statistics, it must have an optimizer algorithm.
 func bindSettings(spec *pomonav1.StudySpec, algorithm *string) []binding {
+	isStatistics := len(spec.Statistics) > 0
 	bindings := []binding{
 		{"name", &spec.Name, required},
-		{"round_count", &spec.RoundCount, required},
+		{"description", (*optionalText)(&spec.Description), optional},
+		{"round_count", &spec.RoundCount, nonzero},
 		{"client_count", &spec.ClientCount, required},
+		{"min_client_count", (*optionalCount)(&spec.MinClientCount), nonzero},
 		{"noise_multiplier", &spec.NoiseMultiplier, nonzero},
-		{"clip_norm", &spec.ClipNorm, required},
-		{"sampling_rate", &spec.SamplingRate, nonzero},
+	}
+	if !isStatistics {
+		bindings[2].constraint = required
+		bindings = append(bindings, binding{"clip_norm", &spec.ClipNorm, required}, binding{"sampling_rate", &spec.SamplingRate, nonzero})
+	}
+	bindings = append(bindings, []binding{
 		{"max_allowance_share", &spec.MaxAllowanceShare, nonzero},
 		{"max_cohort_size", &spec.MaxCohortSize, optional},
 		{"max_dropout", &spec.MaxDropout, optional},
@@ -56,6 +79,21 @@ func bindSettings(spec *pomonav1.StudySpec, algorithm *string) []binding {
 		{"join_timeout", &spec.JoinTimeout, optional},
 		{"upload_timeout", &spec.UploadTimeout, optional},
 		{"retained_version_count", &spec.RetainedVersionCount, nonzero},
+	}...)
+	if data := spec.Data; data != nil {
+		bindings = append(bindings,
+			binding{"data.table", &data.Table, required},
+			binding{"data.columns", &data.Columns, optional},
+			binding{"data.where", (*optionalText)(&data.Where), optional})
+	}
+	if isStatistics {
+		return bindings
+	}
+	return append(bindings, bindTrainingTables(spec, algorithm)...)
+}
+
+func bindTrainingTables(spec *pomonav1.StudySpec, algorithm *string) []binding {
+	bindings := []binding{
 		{algorithmKey, algorithm, optional},
 		{"optimizer.learning_rate", &spec.Optimizer.LearningRate, optional},
 		{"optimizer.divisor", &spec.Optimizer.Divisor, optional},
@@ -81,7 +119,7 @@ func bindSettings(spec *pomonav1.StudySpec, algorithm *string) []binding {
 	return bindings
 }
 
-// Setting is one key of a study file, with a string, a number or [GroupValues].
+// Setting is one key of a study file, with a string, a number, an array, [GroupValues] or [StatisticSettings].
 type Setting struct {
 	// Key is dotted for the keys of a table, as in "optimizer.momentum".
 	Key   string
@@ -95,10 +133,16 @@ func ListSettings(spec *pomonav1.StudySpec) []Setting {
 		algorithm = algorithmAdam
 	}
 	var settings []Setting
+	if len(spec.Statistics) > 0 {
+		settings = append(settings, Setting{kindKey, kindStatistics})
+	}
 	for _, bound := range bindSettings(spec, &algorithm) {
 		if value := loadValue(bound.target); value != nil {
 			settings = append(settings, Setting{bound.key, value})
 		}
+	}
+	for index, statistic := range spec.Statistics {
+		settings = append(settings, Setting{fmt.Sprintf("%s.%d", statisticsKey, index+1), ListStatisticSettings(statistic)})
 	}
 	return settings
 }

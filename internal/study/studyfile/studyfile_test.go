@@ -138,7 +138,7 @@ func TestInvalidFilesNameTheLineKeyAndValue(t *testing.T) {
 		{minimalFile + "[evaluation]\nNoise-Multiplier = 1", "write noise_multiplier below [evaluation]"},
 		{minimalFile + "[evaluation]\nscore_bin_count = 15", "line 8: evaluation.score_bin_count is 15, expected an even number"},
 		{minimalFile + "[evaluation]\ngroup_by = [\"sex\"]", "line 8: evaluation.group_by is an array, expected a table of arrays"},
-		{minimalFile + "[evaluation]\ngroup_by = { site = [1, 2] }", "expected a table of arrays of strings"},
+		{minimalFile + "[evaluation]\ngroup_by = { site = [[1], 2] }", "expected a table of arrays"},
 		{minimalFile + "[evaluation.group_by]\nsex = [\"F\", \"F\"]", "line 7: evaluation.group_by has values"},
 		{minimalFile + "evaluation = true", "line 7: evaluation is true, expected a table"},
 		{minimalFile + "clip_norm =\u00a02", "line 7: character U+00A0"},
@@ -150,7 +150,7 @@ func TestInvalidFilesNameTheLineKeyAndValue(t *testing.T) {
 		{minimalFile + "period = 30", "line 7: period is 30, expected a duration in quotes"},
 		{minimalFile + "start_time = 2030-01-31T09:00:00", "line 7: start_time is 2030-01-31T09:00:00 in an unknown time zone"},
 		{minimalFile + "Clip-Norm = 1", `line 7: unknown key "Clip-Norm": write clip_norm`},
-		{minimalFile + "rounds = 1", `line 7: unknown key "rounds": expected one of name, round_count`},
+		{minimalFile + "rounds = 1", `line 7: unknown key "rounds": expected one of name, description, round_count`},
 		{minimalFile + "learning_rate = 1", "write learning_rate below [optimizer]"},
 		{minimalFile + `optimizer = "adam"`, `line 7: optimizer is "adam", expected a table`},
 		{minimalFile + "[optimizer]\nclip_norm = 1", `line 8: unknown key "optimizer.clip_norm": write clip_norm above [optimizer]`},
@@ -171,18 +171,22 @@ func FuzzParseDocument(f *testing.F) {
 	f.Add(minimalFile + "period = \"30s\"\nstart_time = 2030-01-31T09:00:00+01:00\n[optimizer]\nalgorithm = \"adam\"\nbeta1 = 0\n")
 	f.Add(minimalFile + "optimizer = {momentum = 0.5, a = {b = [1]}}\n[[c.d]]\n")
 	f.Add(minimalFile + "[evaluation]\ngroup_by = { sex = [\"F\", \"M\"], \"age band\" = [\"<65\", \"≥65\"] }\n")
+	f.Add(statisticsFile)
 	initialModel := newTestModel(f)
 	parseSpec := func(text string) (*studyspec.Spec, error) {
 		file, err := parseDocument([]byte(text))
 		if err != nil {
 			return nil, err
 		}
-		file.InitialModel = initialModel
+		if file.InitialModel = initialModel; len(file.Settings.Statistics) > 0 {
+			file.InitialModel = studyspec.GetPlaceholderModel()
+		}
 		return file.BuildSpec()
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		spec, err := parseSpec(text)
-		if err != nil {
+		// TestListedStatisticsRestateTheFile covers those. %q is not TOML for all free text.
+		if err != nil || spec.GetData() != nil || spec.GetDescription() != "" {
 			return
 		}
 		restated := "initial_weights = \"w\"\n"

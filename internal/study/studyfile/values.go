@@ -17,6 +17,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // assignValue stores a decoded TOML value in target. On failure it returns what was expected.
@@ -30,7 +31,8 @@ func assignValue(target, value any) (expected string) {
 
 	switch target := target.(type) {
 	case *string:
-		if *target = text; !isText {
+		// A file from Windows has the same hash.
+		if *target = strings.ReplaceAll(text, "\r\n", "\n"); !isText {
 			return "a string in quotes"
 		}
 	case *bool:
@@ -73,21 +75,79 @@ func assignValue(target, value any) (expected string) {
 		if *target = evaluation.ParseScoreScale(text); *target == 0 {
 			return `"logit" or "probability"`
 		}
+	case *pomonav1.LearningRateSchedule:
+		var isValid bool
+		if *target, isValid = studyspec.ParseSchedule(text); !isValid {
+			return `"constant", "linear" or "cosine"`
+		}
+	case *map[string]string:
+		return assignPaths(target, value)
 	case *optionalNumber:
 		return assignValue((*float64)(target), value)
+	case *optionalCount:
+		return assignValue((*uint32)(target), value)
+	case *optionalText:
+		return assignValue((*string)(target), value)
+	case *[]string:
+		if !assignArray(target, value) {
+			return "an array of strings in quotes"
+		}
+	case *[]float64:
+		if !assignArray(target, value) {
+			return "an array of numbers without quotes"
+		}
 	case *[]*pomonav1.GroupAttribute:
 		var isValid bool
 		if *target, isValid = convertGroups(value); !isValid {
-			return `a table of arrays of strings in quotes, such as { sex = ["F", "M"] }`
+			return `a table of arrays, such as { sex = ["F", "M"] }`
 		}
 	default:
-		panic(fmt.Sprintf("setting has unsupported type %T", target))
+		return assignStatisticValue(target, value)
 	}
 	return ""
 }
 
-// optionalNumber is a setting that a specification lacks if it is 0.
-type optionalNumber float64
+// assignArray reports whether value is an array of at least one valid Element.
+func assignArray[Element any](target *[]Element, value any) bool {
+	elements, _ := value.([]any)
+	*target = make([]Element, len(elements))
+	for index, element := range elements {
+		if assignValue(&(*target)[index], element) != "" {
+			return false
+		}
+	}
+	return len(elements) > 0
+}
+
+// loadArray is the inverse of assignArray. An infinity becomes text, which JSON can represent.
+func loadArray[Element any](values []Element) any {
+	if len(values) == 0 {
+		return nil
+	}
+	elements := make([]any, len(values))
+	for index := range values {
+		elements[index] = loadValue(&values[index])
+		if number, _ := elements[index].(float64); math.IsInf(number, 0) {
+			elements[index] = formatValue(number)
+		}
+	}
+	return elements
+}
+
+// A specification lacks a setting of these types if it is zero.
+type (
+	optionalNumber float64
+	optionalCount  uint32
+	optionalText   string
+)
+
+func loadOptional[Value comparable](value Value) any {
+	var zero Value
+	if value == zero {
+		return nil
+	}
+	return value
+}
 
 // GroupValues has the declared values of each attribute of group_by.
 type GroupValues map[string][]string
@@ -108,13 +168,8 @@ func (groups GroupValues) String() string {
 func convertGroups(value any) (attributes []*pomonav1.GroupAttribute, isValid bool) {
 	table, isValid := value.(map[string]any)
 	for name, entry := range table {
-		elements, isArray := entry.([]any)
-		attribute := &pomonav1.GroupAttribute{Attribute: name}
-		for _, element := range elements {
-			text, isText := element.(string)
-			attribute.Values, isValid = append(attribute.Values, text), isValid && isText
-		}
-		attributes, isValid = append(attributes, attribute), isValid && isArray
+		labels, isArray := convertLabels(entry)
+		attributes, isValid = append(attributes, &pomonav1.GroupAttribute{Attribute: name, Values: labels}), isValid && isArray
 	}
 	return attributes, isValid
 }
@@ -149,11 +204,18 @@ func loadValue(target any) any {
 			return nil
 		}
 		return evaluation.FormatScoreScale(*target)
+	case *pomonav1.LearningRateSchedule:
+		return studyspec.FormatSchedule(*target)
 	case *optionalNumber:
-		if *target == 0 {
-			return nil
-		}
-		return float64(*target)
+		return loadOptional(float64(*target))
+	case *optionalCount:
+		return loadOptional(uint32(*target))
+	case *optionalText:
+		return loadOptional(string(*target))
+	case *[]string:
+		return loadArray(*target)
+	case *[]float64:
+		return loadArray(*target)
 	case *[]*pomonav1.GroupAttribute:
 		if len(*target) == 0 {
 			return nil
@@ -164,7 +226,7 @@ func loadValue(target any) any {
 		}
 		return groups
 	default:
-		panic(fmt.Sprintf("setting has unsupported type %T", target))
+		return loadStatisticValue(target)
 	}
 }
 
@@ -185,7 +247,8 @@ func formatValue(value any) string {
 	}
 }
 
-// indexKeyLines returns the line of each dotted key of a valid TOML document.
+// indexKeyLines returns the line of each dotted key of a valid TOML document. The tables of an array are numbered from 0, as
+// in "statistics.0.column".
 func indexKeyLines(document []byte) map[string]int {
 	lines := map[string]int{}
 	var parser unstable.Parser
@@ -206,12 +269,17 @@ func indexKeyLines(document []byte) map[string]int {
 		}
 		return path
 	}
-	tablePath := ""
+	tablePath, tableCounts := "", map[string]int{}
 	for parser.Reset(document); parser.NextExpression(); {
 		if node := parser.Expression(); node.Kind == unstable.KeyValue {
 			indexNode(tablePath, node)
-		} else {
-			tablePath = indexNode("", node)
+		} else if tablePath = indexNode("", node); node.Kind == unstable.ArrayTable {
+			keys, arrayPath := node.Key(), tablePath
+			keys.Next()
+			tablePath += strconv.Itoa(tableCounts[arrayPath])
+			lines[tablePath] = parser.Shape(keys.Node().Raw).Start.Line
+			tablePath += "."
+			tableCounts[arrayPath]++
 		}
 	}
 	return lines

@@ -7,6 +7,7 @@ package studyplan
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -122,6 +123,23 @@ func FindFittingNoiseMultiplier(settings *pomonav1.StudySpec, policy *pomonav1.P
 		totalUnits, _, err := rounds.ComputeCost(int(policy.GetOrder()))
 		return err == nil && totalUnits <= limitUnits
 	})
+}
+
+// FindShareNoiseMultiplier returns the smallest value at which the study costs at most share under each of policies that has
+// any capacity.
+func FindShareNoiseMultiplier(settings *pomonav1.StudySpec, policies []*pomonav1.Policy, share float64) (noiseMultiplier float64, _ error) {
+	for _, policy := range policies {
+		fitting := FindFittingNoiseMultiplier(settings, policy, share)
+		if policy.GetCapacityUnits() > 0 && fitting <= accounting.MinNoiseMultiplier {
+			return 0, fmt.Errorf("%v determines no noise_multiplier under policy %q: remove any evaluation.noise_multiplier, or raise the share",
+				share, policy.GetName())
+		}
+		noiseMultiplier = max(noiseMultiplier, fitting)
+	}
+	if noiseMultiplier == 0 {
+		return 0, errors.New("needs a policy with an allowance: the operator runs 'pomona policy create' first")
+	}
+	return noiseMultiplier, nil
 }
 
 // searchNoiseMultiplier bisects the values with four significant digits for the smallest one whose rounds satisfy the

@@ -8,6 +8,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/study/noisedsum"
 )
 
 // Mechanism is the noised sum that one kind of round releases: its vector's length, the clip norm of one patient's whole
@@ -36,11 +37,15 @@ func (spec *Spec) GetMechanism(round uint64) Mechanism {
 	return spec.GetTrainingMechanism()
 }
 
-// GetTrainingMechanism returns the mechanism of the rounds that sum gradients.
+// GetTrainingMechanism returns the mechanism of the rounds that sum gradients, or the statistics of a statistics study.
 func (spec *Spec) GetTrainingMechanism() Mechanism {
+	coordinateCount := spec.ParameterCount
+	if spec.StatisticsLayout != nil {
+		coordinateCount = spec.StatisticsLayout.CountCoordinates()
+	}
 	return Mechanism{
 		Settings: quantization.Settings{
-			ParameterCount:  spec.ParameterCount,
+			ParameterCount:  coordinateCount,
 			ClipNorm:        spec.GetClipNorm(),
 			NoiseMultiplier: spec.GetNoiseMultiplier(),
 			MaxCohortSize:   int(spec.GetMaxCohortSize()),
@@ -55,7 +60,7 @@ func (spec *Spec) GetTrainingMechanism() Mechanism {
 func (spec *Spec) GetEvaluationMechanism() Mechanism {
 	mechanism := spec.GetTrainingMechanism()
 	if evaluation.HasOwnSum(spec.StudySpec) {
-		mechanism.ParameterCount, mechanism.ClipNorm = evaluation.CountCoordinates(spec.Evaluation), evaluation.ClipNorm
+		mechanism.ParameterCount, mechanism.ClipNorm = evaluation.CountCoordinates(spec.Evaluation), noisedsum.ClipNorm
 		mechanism.NoiseMultiplier, mechanism.SamplingRate = spec.Evaluation.NoiseMultiplier, 1
 	}
 	return mechanism

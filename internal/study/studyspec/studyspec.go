@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/study/statistics"
 )
 
 // Defaults of the fields that are zero or unset.
@@ -42,6 +44,8 @@ type Spec struct {
 	Encoded        []byte
 	Hash           [sha256.Size]byte
 	ParameterCount int
+	// StatisticsLayout is nil unless IsStatistics is true.
+	StatisticsLayout *statistics.Layout
 }
 
 // New applies the defaults to a copy of message, and validates and serializes it.
@@ -87,6 +91,15 @@ func ApplyDefaults(message *pomonav1.StudySpec) *pomonav1.StudySpec {
 	spec := &pomonav1.StudySpec{}
 	proto.Merge(spec, message)
 	slices.SortStableFunc(spec.Tensors, func(a, b *pomonav1.TensorSpec) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	if hasSecondFormatFields(spec) {
+		spec.FormatVersion = cmp.Or(spec.FormatVersion, SecondFormatVersion)
+	}
+	if len(spec.Statistics) > 0 {
+		applyStatisticsDefaults(spec)
+	}
+	if spec.Data != nil {
+		applyDataDefaults(spec)
+	}
 	spec.SamplingRate = cmp.Or(spec.SamplingRate, 1)
 	spec.MaxDropout = cmp.Or(spec.MaxDropout, new(quantization.DefaultMaxDropout))
 	spec.MaxAllowanceShare = cmp.Or(spec.MaxAllowanceShare, DefaultMaxAllowanceShare)
@@ -117,6 +130,26 @@ func ApplyDefaults(message *pomonav1.StudySpec) *pomonav1.StudySpec {
 	return spec
 }
 
+// hasSecondFormatFields reports whether spec has a field that format_version 1 lacks.
+func hasSecondFormatFields(spec *pomonav1.StudySpec) bool {
+	return spec.Description != "" || spec.Data != nil || spec.Code != nil || len(spec.Statistics) > 0 || spec.MinClientCount != 0 ||
+		hasLargeModel(spec)
+}
+
+func hasLargeModel(spec *pomonav1.StudySpec) bool {
+	// Parse reports invalid tensors.
+	parameterCount, _ := countParameters(spec.Tensors)
+	return parameterCount > maxFirstFormatParameterCount
+}
+
+// RemoveSecondFormatFields makes spec one that version 3 can parse. It then has another meaning, and another hash.
+func RemoveSecondFormatFields(spec *pomonav1.StudySpec) {
+	spec.FormatVersion, spec.Evaluation, spec.Description, spec.Data, spec.Code, spec.Statistics, spec.MinClientCount = 0, nil, "", nil, nil, nil, 0
+	if hasLargeModel(spec) {
+		spec.Tensors = []*pomonav1.TensorSpec{{Name: "omitted"}}
+	}
+}
+
 // SelectFormatVersion sets the lowest format_version that has today's meaning of message's fields, unless one is set. A study
 // without an evaluation keeps version 1, which the agents and trustees of earlier releases accept.
 func SelectFormatVersion(message *pomonav1.StudySpec) {
@@ -127,8 +160,11 @@ func SelectFormatVersion(message *pomonav1.StudySpec) {
 
 // ListTensors returns the tensors field that describes weights.
 func ListTensors(weights *model.Model) []*pomonav1.TensorSpec {
-	var tensors []*pomonav1.TensorSpec
-	for _, tensor := range weights.GetTensors() {
+	return convertTensors(weights.GetTensors())
+}
+
+func convertTensors(modelTensors []model.Tensor) (tensors []*pomonav1.TensorSpec) {
+	for _, tensor := range modelTensors {
 		shape := make([]uint64, len(tensor.Shape))
 		for index, dimension := range tensor.Shape {
 			shape[index] = uint64(dimension)
@@ -141,36 +177,47 @@ func ListTensors(weights *model.Model) []*pomonav1.TensorSpec {
 // ViewWeights parses a safetensors file, and checks that it has exactly the study's tensors.
 // The model may alias file, which must not change afterwards.
 func (spec *Spec) ViewWeights(file []byte) (*model.Model, error) {
-	return spec.checkTensors(model.ViewSafetensors(file))
-}
-
-// checkTensors passes a decoder's results on, unless weights has other tensors than the study.
-func (spec *Spec) checkTensors(weights *model.Model, err error) (*model.Model, error) {
+	weights, err := model.ViewSafetensors(file)
+	if err == nil {
+		err = spec.checkTensors(weights.GetTensors())
+	}
 	if err != nil {
 		return nil, err
-	}
-	tensors := ListTensors(weights)
-	if len(tensors) != len(spec.GetTensors()) {
-		return nil, fmt.Errorf("the file has %d tensors, expected %d", len(tensors), len(spec.GetTensors()))
-	}
-	for index, expected := range spec.GetTensors() {
-		if tensor := tensors[index]; !proto.Equal(tensor, expected) {
-			return nil, fmt.Errorf("the file has tensor %q with shape %v, expected %q with shape %v",
-				tensor.GetName(), tensor.GetShape(), expected.GetName(), expected.GetShape())
-		}
 	}
 	return weights, nil
 }
 
-// CheckInitialWeights returns an error unless file is the study's model version 0.
-func (spec *Spec) CheckInitialWeights(file []byte) error {
-	if _, err := spec.ViewWeights(file); err != nil {
-		return fmt.Errorf("initial_weights: %w", err)
+// ScanWeights makes the checks of ViewWeights on a file of fileSize bytes without holding it, and returns its SHA-256.
+func (spec *Spec) ScanWeights(file io.Reader, fileSize int) ([]byte, error) {
+	hash := sha256.New()
+	tensors, err := model.ScanSafetensors(io.TeeReader(file, hash), fileSize)
+	if err != nil {
+		return nil, err
 	}
-	if hash := sha256.Sum256(file); !bytes.Equal(hash[:], spec.GetInitialWeightsSha256()) {
-		return fmt.Errorf("initial_weights_sha256 is %x, but initial_weights has SHA-256 %x", spec.GetInitialWeightsSha256(), hash)
+	return hash.Sum(nil), spec.checkTensors(tensors)
+}
+
+func (spec *Spec) checkTensors(modelTensors []model.Tensor) error {
+	tensors := convertTensors(modelTensors)
+	if len(tensors) != len(spec.GetTensors()) {
+		return fmt.Errorf("the file has %d tensors, expected %d", len(tensors), len(spec.GetTensors()))
+	}
+	for index, expected := range spec.GetTensors() {
+		if tensor := tensors[index]; !proto.Equal(tensor, expected) {
+			return fmt.Errorf("the file has tensor %q with shape %v, expected %q with shape %v",
+				tensor.GetName(), tensor.GetShape(), expected.GetName(), expected.GetShape())
+		}
 	}
 	return nil
+}
+
+// CheckInitialWeights returns an error unless file, of fileSize bytes, is the study's model version 0.
+func (spec *Spec) CheckInitialWeights(file io.Reader, fileSize int) error {
+	hash, err := spec.ScanWeights(file, fileSize)
+	if err == nil && !bytes.Equal(hash, spec.GetInitialWeightsSha256()) {
+		err = fmt.Errorf("initial_weights_sha256 is %x, but initial_weights has SHA-256 %x", spec.GetInitialWeightsSha256(), hash)
+	}
+	return err
 }
 
 // GetModelOptimizer returns the study's server optimizer.

@@ -1,6 +1,7 @@
 package studyspec
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math"
 	"strings"
@@ -75,7 +76,7 @@ func TestErrorsNameTheFieldAndItsValue(t *testing.T) {
 	for expectedText, modify := range map[string]func(*message){
 		`name is "../a"`:                        func(spec *message) { spec.Name = "../a" },
 		"tensors have 0 parameters":             func(spec *message) { spec.Tensors = nil },
-		"tensors have 8388612 parameters":       func(spec *message) { spec.Tensors[0].Shape = []uint64{MaxParameterCount} },
+		"tensors have 33554436 parameters":      func(spec *message) { spec.Tensors[0].Shape = []uint64{MaxParameterCount} },
 		"dimension 18446744073709551615":        func(spec *message) { spec.Tensors[0].Shape[1] = math.MaxUint64 },
 		`"bias" appears twice`:                  func(spec *message) { spec.Tensors[0].Name = "bias" },
 		"initial_weights_sha256 has 0 bytes":    func(spec *message) { spec.InitialWeightsSha256 = nil },
@@ -115,11 +116,11 @@ func TestCheckInitialWeights(t *testing.T) {
 		return weights.EncodeSafetensors()
 	}
 	definition, hash := newMessage(), sha256.Sum256(encodeModel(4, 5))
-	if err := newSpec(t, definition).CheckInitialWeights(encodeModel(4, 5)); err == nil {
+	if err := newSpec(t, definition).CheckInitialWeights(bytes.NewReader(encodeModel(4, 5)), len(encodeModel(4, 5))); err == nil {
 		t.Error("weights with another hash were accepted")
 	}
 	definition.InitialWeightsSha256 = hash[:]
-	if err := newSpec(t, definition).CheckInitialWeights(encodeModel(4, 5)); err != nil {
+	if err := newSpec(t, definition).CheckInitialWeights(bytes.NewReader(encodeModel(4, 5)), len(encodeModel(4, 5))); err != nil {
 		t.Error(err)
 	}
 	if _, err := newSpec(t, definition).ViewWeights(encodeModel(5, 4)); err == nil {
@@ -158,5 +159,20 @@ func TestOnlyNewStudiesNeedACohortOfThree(t *testing.T) {
 	}
 	if err != nil {
 		t.Errorf("the stored specification has error %v", err)
+	}
+}
+
+func TestLargeModelHasTheSecondFormat(t *testing.T) {
+	for parameterCount, isSecond := range map[uint64]bool{maxFirstFormatParameterCount: false, maxFirstFormatParameterCount + 1: true} {
+		message := newMessage()
+		message.Tensors = []*pomonav1.TensorSpec{{Name: "weight", Shape: []uint64{parameterCount}}}
+		spec := newSpec(t, message)
+		if version := spec.GetFormatVersion(); (version == SecondFormatVersion) != isSecond {
+			t.Errorf("format_version is %d with %d parameters", version, parameterCount)
+		}
+		RemoveSecondFormatFields(spec.StudySpec)
+		if reduced := newSpec(t, spec.StudySpec); reduced.ParameterCount > maxFirstFormatParameterCount {
+			t.Errorf("version 3 would list %d parameters", reduced.ParameterCount)
+		}
 	}
 }

@@ -18,13 +18,17 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/model"
 )
 
-// formatVersion is the latest meaning of a specification's fields.
-const formatVersion = evaluation.FormatVersion
+// SecondFormatVersion is the latest meaning of a specification's fields. Every process of version 3 refuses such a study.
+const SecondFormatVersion = evaluation.FormatVersion
 
 // Limits of a study.
 const (
 	MaxEncodedBytes   = 512 << 10
-	MaxParameterCount = 1 << 23
+	MaxParameterCount = 1 << 25
+	// MaxWeightsBytes holds MaxParameterCount float32 values and the largest header.
+	MaxWeightsBytes = 4*MaxParameterCount + 8<<20 + 8
+	// maxFirstFormatParameterCount is the limit of version 3.
+	maxFirstFormatParameterCount = 1 << 23
 	// MinClientCount follows from the three hospitals that a round requires.
 	MinClientCount          = 3
 	MaxClientCount          = 20_000
@@ -65,15 +69,23 @@ func countParameters(tensors []*pomonav1.TensorSpec) (int, error) {
 	if parameterCount < 1 || parameterCount > MaxParameterCount {
 		return 0, fmt.Errorf("tensors have %d parameters, expected 1 to %d", parameterCount, MaxParameterCount)
 	}
-	if _, err := model.New(modelTensors); err != nil {
+	if err := model.CheckTensors(modelTensors); err != nil {
 		return 0, fmt.Errorf("tensors: %w", err)
 	}
 	return parameterCount, nil
 }
 
 func (spec *Spec) validateFields() error {
-	if version := spec.GetFormatVersion(); version > formatVersion {
-		return fmt.Errorf("format_version is %d, expected at most %d: upgrade this program", version, formatVersion)
+	if version := spec.GetFormatVersion(); version > SecondFormatVersion {
+		return fmt.Errorf("format_version is %d, expected at most %d: upgrade this program", version, SecondFormatVersion)
+	} else if version < SecondFormatVersion && hasSecondFormatFields(spec.StudySpec) {
+		return fmt.Errorf("format_version is %d, expected %d with description, data, code, statistics, min_client_count or over %d parameters",
+			version, SecondFormatVersion, maxFirstFormatParameterCount)
+	}
+	if spec.IsStatistics() {
+		if err := spec.parseStatistics(); err != nil {
+			return err
+		}
 	}
 	if length := len(spec.GetInitialWeightsSha256()); length != sha256.Size {
 		return fmt.Errorf("initial_weights_sha256 has %d bytes, expected %d", length, sha256.Size)
@@ -90,11 +102,15 @@ func (spec *Spec) validateFields() error {
 		checkRange("round_count", spec.GetRoundCount(), 1, MaxRoundCount),
 		checkRange("max_cohort_size", spec.GetMaxCohortSize(), 1, quantization.MaxCohortSize),
 		checkRange("client_count", spec.GetClientCount(), MinClientCount, MaxClientCount),
+		checkRange("min_client_count", cmp.Or(spec.GetMinClientCount(), MinClientCount), MinClientCount, spec.GetClientCount()),
 		checkRange("retained_version_count", spec.GetRetainedVersionCount(), 1, MaxRetainedVersionCount),
 		accounting.ValidateSamplingRate(spec.GetSamplingRate()),
 		spec.GetTrainingMechanism().Validate(),
 		spec.GetModelOptimizer().Validate(),
 		spec.validateSchedule(),
+		validateDescription(spec.GetDescription()),
+		spec.validateData(),
+		spec.validateCode(),
 		checkKnownFields("evaluation", spec.GetEvaluation()),
 		evaluation.ValidateSpec(spec.StudySpec, spec.ParameterCount),
 	)

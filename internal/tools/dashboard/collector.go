@@ -79,7 +79,7 @@ type studyRow struct {
 	OverheadMs      *uint32 `json:"overhead_ms,omitempty"`
 }
 
-// collector calls the ledger only while a page asks, and however many do, at most once in snapshotLifetime.
+// collector takes a snapshot only while a page asks, and however many do, at most once in snapshotLifetime.
 type collector struct {
 	viewer  identity.Principal
 	getTime func() time.Time

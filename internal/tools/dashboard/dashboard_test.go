@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
@@ -307,6 +308,21 @@ func TestEndedStudiesAreReadOnceAndInSteps(t *testing.T) {
 	ended := collector.historiesByStudy["study-1149"]
 	checkEqual(t, "retained attempts and patients of an ended study",
 		[]uint64{uint64(len(ended.outcomes)), ended.buildRow().ChargedCount}, []uint64{2, fakeChargedCount})
+}
+
+func TestServerThatFailsWithoutAViewerStaysInTheTable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ledger := &fakeLedger{text: "refused", studyCount: 1}
+		collector := newCollector(ledger, operator)
+		go collector.watchServers(t.Context())
+		synctest.Wait()
+		ledger.hasAggregator.Store(true)
+		time.Sleep(serverPollInterval + time.Second)
+		ledger.hasAggregator.Store(false)
+		server := collector.getSnapshot(t.Context(), "").Servers[0]
+		checkEqual(t, "first server", server.Name+" "+server.State, "first failed")
+	})
 }
 
 func TestDeadServersStayInTheTable(t *testing.T) {

@@ -28,6 +28,7 @@ import (
 	"net/http"
 	"path"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -90,6 +91,11 @@ func (server *Server) GetURL() string {
 
 // Serve handles requests until ctx ends, and then returns nil.
 func (server *Server) Serve(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { server.collector.watchServers(ctx) })
+	defer watcher.Wait()
+	defer cancel()
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(writer, request, assets, path.Join("assets", request.URL.Path))

@@ -2,11 +2,13 @@ package dashboard
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 )
 
@@ -17,6 +19,8 @@ const (
 	serverFailed = string(health.ServerFailed)
 	// serverUnknown is the state of a server about which nothing that answers can report.
 	serverUnknown = "unknown"
+
+	serverPollInterval = 30 * time.Second
 )
 
 type serverRow struct {
@@ -36,6 +40,28 @@ type serverTable struct {
 	nodes, trustees   []serverRow
 	aggregatorsByName map[string]serverRow
 	updateCount       uint64
+}
+
+// watchServers keeps the table of servers current while no page asks for a snapshot, until ctx ends. The table would
+// otherwise lack an aggregator that has started and failed while no page was visible.
+func (collector *collector) watchServers(ctx context.Context) {
+	for err := ctx.Err(); err == nil; err = transport.Sleep(ctx, serverPollInterval) {
+		collector.pollServers(ctx)
+	}
+}
+
+func (collector *collector) pollServers(ctx context.Context) {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	if time.Since(collector.latestTime) < serverPollInterval {
+		return
+	}
+	collector.replaceLedger(ctx)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	result := &snapshot{TimeUnixMs: collector.getTime().UnixMilli()}
+	collector.isUnreachable = collector.readHealth(ctx, result) != nil
+	collector.servers.updateServers(result)
 }
 
 // updateServers sets the servers of result, the failed ones first, and warns of each aggregator that has lost its leases.

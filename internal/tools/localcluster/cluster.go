@@ -28,6 +28,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
 	"github.com/pomona-consortium/pomona/internal/tools/provision"
 )
@@ -50,6 +51,9 @@ type Options struct {
 	SnapshotIntervalS int
 	// WindowRecords and WindowMinAgeS are the keys of ledger.archive that bound the history on the nodes.
 	WindowRecords, WindowMinAgeS int64
+	// RunnerCount is the number of hospitals, from the first, whose agents the cluster runs. Each has the table Runner.
+	RunnerCount int
+	Runner      config.Runner
 	// ConfigureProcess, if set, is called once for each process, whose exported fields are set.
 	ConfigureProcess func(*Process) ProcessOptions
 }
@@ -68,6 +72,8 @@ type Cluster struct {
 	LedgerNodes, Aggregators, Trustees []*Process
 	// Relays is ordered by hospital.
 	Relays []*Process
+	// Agents are no servers, and have no Address.
+	Agents []*Process
 
 	options       Options
 	isInitialized bool
@@ -97,7 +103,10 @@ func Open(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{Directory: directory, options: options, lock: lock}
-	for _, step := range []func() error{cluster.loadTopology, cluster.stopPartialCluster, cluster.loadDeployment, cluster.createProcesses, cluster.writeConfigs} {
+	for _, step := range []func() error{
+		cluster.loadTopology, cluster.createAgents, cluster.stopPartialCluster, cluster.loadDeployment, cluster.createProcesses,
+		cluster.writeConfigs, cluster.writeAgentConfigs,
+	} {
 		if err := step(); err != nil {
 			cluster.releaseResources()
 			return nil, err
@@ -185,7 +194,7 @@ func (cluster *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, process := range cluster.ListProcesses() {
+	for _, process := range slices.Concat(cluster.ListProcesses(), cluster.Agents) {
 		if err := process.Start(); err != nil {
 			return err
 		}
@@ -195,7 +204,10 @@ func (cluster *Cluster) Start(ctx context.Context) error {
 			}
 		}
 	}
-	return cluster.WaitUntilReady(ctx)
+	if err := cluster.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return cluster.waitForAgents(ctx)
 }
 
 // Close stops every process as Process.Stop does, and releases the ports and the directory. It
@@ -204,7 +216,7 @@ func (cluster *Cluster) Close() error {
 	defer cluster.releaseResources()
 	// Aggregators go first, so that they can still give up their leases.
 	return errors.Join(
-		forEachProcess(cluster.Aggregators, (*Process).Stop),
+		forEachProcess(slices.Concat(cluster.Agents, cluster.Aggregators), (*Process).Stop),
 		forEachProcess(slices.Concat(cluster.Relays, cluster.Trustees, cluster.LedgerNodes), (*Process).Stop),
 	)
 }
@@ -249,7 +261,7 @@ func (cluster *Cluster) ListRelayAddresses(client identity.Principal) (addresses
 // CheckProcesses returns an error for each process that has exited without Kill or Stop.
 func (cluster *Cluster) CheckProcesses() error {
 	var failures []error
-	for _, process := range cluster.ListProcesses() {
+	for _, process := range slices.Concat(cluster.ListProcesses(), cluster.Agents) {
 		failures = append(failures, process.CheckFailure())
 	}
 	return errors.Join(failures...)

@@ -40,7 +40,7 @@ type processRecord struct {
 
 func (cluster *Cluster) recordProcesses() error {
 	file := recordFile{FormatVersion: recordFormatVersion}
-	for _, process := range cluster.ListProcesses() {
+	for _, process := range slices.Concat(cluster.ListProcesses(), cluster.Agents) {
 		record := processRecord{Name: process.Name, Role: process.Principal.Role}
 		if pid, isRunning := process.GetPID(); isRunning {
 			startToken, err := readStartToken(pid)
@@ -136,13 +136,19 @@ func stopRecords(directory string, running []processRecord) error {
 }
 
 // stopPartialCluster stops what remains of a detached cluster that has lost some processes, since
-// all of them are about to get new ports.
+// all of them are about to get new ports. It also stops a cluster that lacks a requested runner.
 func (cluster *Cluster) stopPartialCluster() error {
 	running, recordCount, err := findRunningRecords(cluster.Directory)
 	if err != nil || recordCount == 0 {
 		return err
 	}
-	if len(running) == recordCount {
+	agentCount := 0
+	for _, record := range running {
+		if record.Role == identity.RoleClient {
+			agentCount++
+		}
+	}
+	if len(running) == recordCount && agentCount >= len(cluster.Agents) {
 		return fmt.Errorf("%s: %w", cluster.Directory, ErrAlreadyRunning)
 	}
 	return stopRecords(cluster.Directory, running)

@@ -126,7 +126,7 @@ func (cluster *Cluster) newProcessConfig(process *Process) config.File {
 	case identity.RoleLedger:
 		nodeID, _ := process.Principal.GetLedgerNodeID()
 		file.Ledger = cluster.Topology.newLedgerTable(nodeID, cluster.ListLedgerAddresses())
-		file.Ledger.Archive = process.archive
+		file.Ledger.Archive, file.Ledger.SameBootDirectory = process.archive, process.options.SameBootDirectory
 		file.Ledger.RestoreID = config.ReadRestoreID(cluster.GetConfigPath(process.Name))
 	case identity.RoleAggregator:
 		file.Aggregator = &config.Aggregator{TrusteeAddresses: map[string][]string{}}

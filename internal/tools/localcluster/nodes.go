@@ -2,7 +2,6 @@ package localcluster
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -18,22 +17,22 @@ func (cluster *Cluster) AddStandbyNodes(ctx context.Context) error {
 		request.AddedNodes = append(request.AddedNodes,
 			&pomonav1.LedgerNode{Id: uint64(node.Index + 1), Address: node.Address, Zone: node.Zone})
 	}
+	return cluster.callAsOperator(func(ledger *ledgerclient.Client) error { return ledgerclient.UpdateNodesAndWait(ctx, ledger, request) })
+}
+
+// AddDecisionGroups raises the count of decision groups to groupCount, and waits until they are in use.
+func (cluster *Cluster) AddDecisionGroups(ctx context.Context, groupCount int) error {
+	return cluster.callAsOperator(func(ledger *ledgerclient.Client) error { return ledgerclient.AddGroupsAndWait(ctx, ledger, groupCount) })
+}
+
+func (cluster *Cluster) callAsOperator(call func(*ledgerclient.Client) error) error {
 	admin, err := cluster.Deployment.IssueIdentity(AdminPrincipal)
 	if err != nil {
 		return err
 	}
 	ledger := ledgerclient.New(transport.NewDialer(admin, nil), cluster.ListLedgerAddresses())
 	defer ledger.Close()
-	response, err := ledger.UpdateNodes(ctx, request)
-	if err == nil {
-		_, err = ledgerclient.WaitForStatus(ctx, ledger, &pomonav1.GetStatusRequest{}, func(status *pomonav1.GetStatusResponse) error {
-			return ledgerclient.CheckRebalanced(status, response.PlacementVersion)
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("add %d ledger nodes: %w", len(request.AddedNodes), err)
-	}
-	return nil
+	return call(ledger)
 }
 
 // RestartOneAtATime stops and starts every process in turn, and waits after each until the cluster

@@ -30,6 +30,8 @@ type ProcessOptions struct {
 	ProxyURL string
 	// MetricsAddress becomes the configuration's metrics_address.
 	MetricsAddress string
+	// SameBootDirectory becomes a ledger node's same_boot_directory.
+	SameBootDirectory string
 	// Wrapper is a command and its arguments, to which the pomona command line is appended. It must
 	// exec that command line in its own process, as env, taskset and "strace -D" do, because signals
 	// and usage apply to that process alone.
@@ -149,7 +151,7 @@ func (process *Process) Start() error {
 	}
 	defer logFile.Close()
 	arguments := slices.Concat(process.options.Wrapper,
-		[]string{process.binaryPath, string(process.Principal.Role), "run", "--config", process.ConfigPath})
+		[]string{process.binaryPath, process.getCommandName(), "run", "--config", process.ConfigPath})
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), process.options.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile

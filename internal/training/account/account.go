@@ -92,6 +92,8 @@ type Attempt struct {
 	// IsEvaluation makes SelectPatients fail instead of selecting nobody while a lookup or a hold is pending, because an
 	// aggregator skips an evaluation round whose clients name no patients.
 	IsEvaluation bool
+	// NeedsAllPatients makes it fail instead of omitting any patient whose lookup is pending.
+	NeedsAllPatients bool
 
 	ID *pomonav1.AttemptID
 	// NoiseMultiplier and SamplingRate are those of the approved specification.
@@ -209,6 +211,9 @@ func (account *Account) SelectPatients(
 	if pendingCount := len(selected.blocked) + len(selected.unknown); err == nil && attempt.IsEvaluation &&
 		len(selected.allowed) == 0 && pendingCount > 0 {
 		err = fmt.Errorf("no evaluation patient is selected, and %d await a policy lookup or the end of a hold", pendingCount)
+	}
+	if err == nil && attempt.NeedsAllPatients && len(selected.unknown) > 0 {
+		err = fmt.Errorf("%d patients await a policy lookup, and the statistics would lack them", len(selected.unknown))
 	}
 	return selected.allowed, cmp.Or(err, account.store.checkWritable())
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -210,6 +211,7 @@ func (store *store) runTransaction(buildRecord func(*state) (*statev1.AccountRec
 func (store *store) runTransactionContext(ctx context.Context, buildRecord func(*state) (*statev1.AccountRecord, error)) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
+	defer countTimeSince(LockTimeCounter, time.Now())
 	if store.failure != nil {
 		return store.failure
 	}
@@ -377,6 +379,7 @@ func (store *store) closeFile() {
 
 // syncFile makes all earlier transactions durable, without blocking later ones.
 func (store *store) syncFile() error {
+	defer countTimeSince(SyncTimeCounter, time.Now())
 	store.mutex.Lock()
 	file, mark := store.file, syncMark{store.replay.snapshotHeader, store.replay.appliedBytes, readInode(store.lockFile)}
 	store.mutex.Unlock()

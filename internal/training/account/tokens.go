@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -14,10 +15,17 @@ import (
 // changes, as it does when a restored ledger enrolls the patient again.
 func (account *Account) RecordTokens(ctx context.Context, tokens []patient.Token, indexes []patient.Index) error {
 	digests := make([]uint64, len(tokens))
-	for position, token := range tokens {
-		digest := sha256.Sum256(token[:])
-		digests[position] = binary.LittleEndian.Uint64(digest[:])
+	const chunkLength = 1 << 16
+	var workers sync.WaitGroup
+	for start := 0; start < len(tokens); start += chunkLength {
+		workers.Go(func() {
+			for position := start; position < min(start+chunkLength, len(tokens)); position++ {
+				digest := sha256.Sum256(tokens[position][:])
+				digests[position] = binary.LittleEndian.Uint64(digest[:])
+			}
+		})
 	}
+	workers.Wait()
 	record := &statev1.AccountRecord{}
 	err := account.store.runTransactionContext(ctx, func(state *state) (*statev1.AccountRecord, error) {
 		for position, stored := range state.entries.findEntries(indexes) {
@@ -42,13 +50,19 @@ func (state *state) applyTokens(record *statev1.AccountRecord) error {
 		return fmt.Errorf("token_indexes has %d values, expected one for each of %d token_digests",
 			len(record.TokenIndexes), len(record.TokenDigests))
 	}
+	if len(state.indexesByToken) == 0 {
+		state.indexesByToken = make(map[uint64]patient.Index, len(record.TokenDigests))
+	}
 	// All spend is read before any is added, because one token's new index may be another's old one.
 	moved := map[patient.Index]entry{}
 	for position, digest := range record.TokenDigests {
 		index := record.TokenIndexes[position]
 		previous, found := state.indexesByToken[digest]
 		state.indexesByToken[digest] = index
-		if source := state.entries.findEntry(previous); found && previous != index && source != nil {
+		if !found || previous == index {
+			continue
+		}
+		if source := state.entries.findEntry(previous); source != nil {
 			moved[index], source.isRetired = *source, true
 		}
 	}

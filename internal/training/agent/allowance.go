@@ -37,7 +37,8 @@ func (agent *Agent) openAccount(options Options) (err error) {
 func (attempt *Attempt) describeForAccount() account.Attempt {
 	return account.Attempt{
 		ID: attempt.GetID(), LastCommit: attempt.announcement.GetLastCommit(), IsEvaluation: attempt.IsEvaluation(),
-		NoiseMultiplier: attempt.getMechanism().NoiseMultiplier, SamplingRate: attempt.getMechanism().SamplingRate,
+		NeedsAllPatients: attempt.feed.spec.IsStatistics(),
+		NoiseMultiplier:  attempt.getMechanism().NoiseMultiplier, SamplingRate: attempt.getMechanism().SamplingRate,
 	}
 }
 

@@ -209,6 +209,9 @@ func (attempt *Attempt) runDuringTenure(ctx context.Context, function func(conte
 // Join names patients under a fresh nonce, and waits for the assignment. When it returns, every
 // check has passed and every key is cached, so nothing before the upload needs the network.
 func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Update, error) {
+	if attempt.feed.spec.IsStatistics() {
+		return nil, attempt.wrapError("join", ErrStatisticsStudy)
+	}
 	update, err := attempt.joinRoster(ctx, patients)
 	return update, attempt.wrapError("join", err)
 }

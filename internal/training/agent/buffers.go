@@ -44,9 +44,9 @@ func (pool *bufferPool) returnAccumulator(accumulator *quantization.Accumulator)
 func (pool *bufferPool) takeVector(maskedLength, bitWidth int) secagg.Vector {
 	size := secagg.ComputeVectorSize(maskedLength, bitWidth)
 	if buffer, found := pool.vectors.Get().(*[]byte); found && cap(*buffer) >= size {
-		return secagg.Vector{BitWidth: bitWidth, Bytes: (*buffer)[:size]}
+		return secagg.Vector{Length: maskedLength, BitWidth: bitWidth, Bytes: (*buffer)[:size]}
 	}
-	return secagg.Vector{BitWidth: bitWidth, Bytes: make([]byte, size)}
+	return secagg.Vector{Length: maskedLength, BitWidth: bitWidth, Bytes: make([]byte, size)}
 }
 
 func (pool *bufferPool) returnVector(vector secagg.Vector) { pool.vectors.Put(&vector.Bytes) }

@@ -37,6 +37,8 @@ func (attempt *Attempt) getBuffers() *bufferPool {
 
 func (attempt *Attempt) checkRoundKind(isEvaluation bool) error {
 	switch {
+	case attempt.feed.spec.IsStatistics():
+		return attempt.wrapError("train", ErrStatisticsStudy)
 	case attempt.IsEvaluation() == isEvaluation:
 		return nil
 	case isEvaluation:

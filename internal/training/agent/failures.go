@@ -20,8 +20,11 @@ const (
 	maxFailedAttemptCount = 5
 	// maxFailureScore is the threshold of a CUSUM test. If no patient fails, a round reaches it with probability e^-21.
 	maxFailureScore = 21
-	// maxScoreIncrement makes the test take at least three rounds.
+	// maxScoreIncrement makes the test of a hospital's own trainer take at least three rounds.
 	maxScoreIncrement = 8
+	// maxBundleShift is the shift of a bundle's count, in deviations, for which its test is tuned. A test for a larger one would miss
+	// a study that selects few patients.
+	maxBundleShift = 2
 	// countNoiseMargin leaves room in the charge for a failed patient's share of the sum's count coordinate.
 	countNoiseMargin = 1.05
 	// countSigma is fixed, and the count is scaled, so that all studies use one table of package noise.
@@ -31,13 +34,19 @@ const (
 // ErrTrainerFailing means that the trainer failed or was late in several rounds, as a whole or for most patients.
 var ErrTrainerFailing = errors.New("the trainer keeps failing")
 
+// ErrChargedFailures is the ErrTrainerFailing after which another start would cost the patients more rounds.
+var ErrChargedFailures = fmt.Errorf("%w: most of its sampled patients had no finite result, and were charged", ErrTrainerFailing)
+
 // failureCount is the number of sampled patients without a finite result in one sealed update.
 type failureCount struct {
 	attemptID   *pomonav1.AttemptID
 	rosterIndex int
-	// patientCount is secret. The following fields depend on no record and no sampling coin.
-	patientCount, admittedCount      int
+	// These two are secret. omittedCount is of the sampled patients whom OmitPatients has named.
+	patientCount, omittedCount int
+	// The following fields depend on no record and no sampling coin.
+	admittedCount                    int
 	samplingRate, maxNoiseMultiplier float64
+	hasBundle                        bool
 }
 
 // failureMonitor follows one kind of round of one Study. It is safe for concurrent use.
@@ -85,9 +94,9 @@ func (update *Update) recordFailures() error {
 	defer monitor.mutex.Unlock()
 	monitor.pending = &failureCount{
 		attemptID: attempt.GetID(), rosterIndex: int(update.assignment.ClientIndex),
-		patientCount:  len(update.sampled) - accumulator.GetPatientCount() + accumulator.GetNonFiniteCount(),
-		admittedCount: len(update.admitted),
-		samplingRate:  attempt.getMechanism().SamplingRate, maxNoiseMultiplier: maxNoiseMultiplier,
+		patientCount: len(update.sampled) - update.omittedSampledCount - accumulator.GetPatientCount() + accumulator.GetNonFiniteCount(),
+		omittedCount: update.omittedSampledCount, admittedCount: len(update.admitted), hasBundle: attempt.feed.spec.GetCode() != nil,
+		samplingRate: attempt.getMechanism().SamplingRate, maxNoiseMultiplier: maxNoiseMultiplier,
 	}
 	return nil
 }
@@ -130,24 +139,45 @@ func (attempt *Attempt) isCharged(ctx context.Context, count failureCount) bool 
 	return charge.GetState() == pomonav1.ChargeState_CHARGE_STATE_CHARGED
 }
 
-// addChargedCount adds to the score the log likelihood ratio of "every patient fails" to "none fails".
-// It restarts the test when it fails.
-func (monitor *failureMonitor) addChargedCount(count failureCount) error {
-	noisedCount, deviation, err := addCountNoise(count.patientCount, count.maxNoiseMultiplier)
-	if err != nil || math.IsInf(deviation, 1) {
-		return err
+// drawScoreIncrement noises the count, and returns the log likelihood ratio of "every patient fails" to "none fails".
+//
+// A bundle trains on a secret part of the admitted patients. In its count an omitted patient weighs 1/2, so the count's mean exceeds
+// half of the sample exactly if most of the other patients fail. The ratio is then that of a shift above this half to none. It has no
+// upper bound, because a sandboxed program has no outage to wait for.
+func (count failureCount) drawScoreIncrement() (float64, error) {
+	doubledCount := 2 * count.patientCount
+	if count.hasBundle {
+		doubledCount += count.omittedCount
+	}
+	// One patient moves doubledCount by at most 2.
+	noisedCount, noiseDeviation, err := addCountNoise(doubledCount, 2*count.maxNoiseMultiplier)
+	if err != nil || math.IsInf(noiseDeviation, 1) {
+		return 0, err
 	}
 	meanSampleSize := count.samplingRate * float64(count.admittedCount)
-	variance := deviation*deviation + meanSampleSize*(1-count.samplingRate)
-	increment := min(meanSampleSize*(noisedCount-meanSampleSize/2)/variance, maxScoreIncrement)
+	deviation := math.Sqrt(noiseDeviation*noiseDeviation/4 + meanSampleSize*(1-count.samplingRate))
+	// These two are in deviations above half of the sample.
+	excess, fullExcess := (noisedCount-meanSampleSize)/2/deviation, meanSampleSize/2/deviation
+	if !count.hasBundle {
+		return min(2*fullExcess*excess, maxScoreIncrement), nil
+	}
+	shift := min(fullExcess, maxBundleShift)
+	return shift * (excess - shift/2), nil
+}
 
+// addChargedCount restarts the test when it fails.
+func (monitor *failureMonitor) addChargedCount(count failureCount) error {
+	increment, err := count.drawScoreIncrement()
+	if err != nil {
+		return err
+	}
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	if monitor.score = max(0, monitor.score+increment); monitor.score < maxFailureScore {
 		return nil
 	}
 	monitor.score = 0
-	return fmt.Errorf("%w: most sampled patients had no finite result in the last rounds, which were charged", ErrTrainerFailing)
+	return ErrChargedFailures
 }
 
 // addCountNoise adds a discrete Gaussian whose deviation is at least countNoiseMargin times noiseMultiplier. The

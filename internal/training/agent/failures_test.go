@@ -13,6 +13,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/noise"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -97,6 +98,82 @@ func TestFailedPatientsEndParticipationOnlyAfterCharges(t *testing.T) {
 		if failedRound != testCase.expectedRound {
 			t.Errorf("%s: AwaitAttempt failed in round %d, expected %d", name, failedRound, testCase.expectedRound)
 		}
+	}
+}
+
+func TestFailureOfAllSelectedPatientsEndsParticipation(t *testing.T) {
+	const roundCount = 6
+	for _, testCase := range []struct {
+		hasBundle                 bool
+		omittedCount, failedCount int
+		expectedRound             uint64
+	}{{false, 100, 900, 4}, {true, 100, 900, 2}, {true, 700, 300, 2}, {true, 900, 100, 2}, {true, 700, 140, 0}, {true, 1000, 0, 0}} {
+		fixture := newFixture(t, 1)
+		fixture.editSpec(func(spec *pomonav1.StudySpec) {
+			if spec.RoundCount = roundCount; testCase.hasBundle {
+				spec.FormatVersion, spec.Data = 0, &pomonav1.DataSpec{Table: "visits", Columns: []string{"x"}}
+				spec.Code = &pomonav1.CodeSpec{BundleSha256: make([]byte, 32)}
+			}
+		})
+		trainer := func(_ context.Context, _ *model.Model, update *Update) error {
+			mustSucceed(t, update.OmitPatients(update.GetPatients()[:testCase.omittedCount]))
+			for position, index := range update.GetPatients()[testCase.omittedCount:] {
+				gradient := makeGradient(1)
+				if position < testCase.failedCount {
+					gradient = makeGradient(float32(math.NaN()))
+				}
+				mustSucceed(t, update.AddGradient(index, gradient))
+			}
+			if count := update.CountZeroedPatients(); count != testCase.failedCount {
+				t.Errorf("%+v: CountZeroedPatients is %d", testCase, count)
+			}
+			return nil
+		}
+		study, failedRound := fixture.openStudy(), uint64(0)
+		for round := uint64(1); round <= roundCount && failedRound == 0; round++ {
+			fixture.announceRound(study, round, &pomonav1.CommitSummary{Round: round - 1, Attempt: 1, SurvivorMask: []byte{0xf}})
+			if attempt, err := study.AwaitAttempt(t.Context()); errors.Is(err, ErrChargedFailures) {
+				failedRound = round
+			} else {
+				mustSucceed(t, err)
+				mustSucceed(t, attempt.ContributeUpdate(t.Context(), listEvenPatients(1000), trainer))
+			}
+		}
+		if failedRound != testCase.expectedRound {
+			t.Errorf("%+v: AwaitAttempt failed in round %d", testCase, failedRound)
+		}
+	}
+}
+
+// The mean of e^increment is at most 1 unless most selected patients fail, so each start of the test ends wrongly with probability e^-21.
+func TestBundleThatSelectsNobodyNeverEndsParticipation(t *testing.T) {
+	for _, admittedCount := range []int{0, 20, 10000} {
+		for _, samplingRate := range []float64{1, 0.01} {
+			var monitor failureMonitor
+			count := failureCount{admittedCount: admittedCount, samplingRate: samplingRate, maxNoiseMultiplier: 2, hasBundle: true}
+			for range 1000 {
+				if count.omittedCount = admittedCount; samplingRate < 1 {
+					count.omittedCount = len(testutil.Must(noise.SelectPoissonSample(make([]bool, admittedCount), samplingRate)))
+				}
+				mustSucceed(t, monitor.addChargedCount(count))
+			}
+		}
+	}
+}
+
+// A failed patient moves the increment by at most 1/(1.05 z′) of its deviation, and an omitted one by half of that.
+func TestScoreOfABundleHasFullNoise(t *testing.T) {
+	const sampleCount, noiseMultiplier = 20000, 3
+	count := failureCount{patientCount: 1, omittedCount: 999, admittedCount: 1000, samplingRate: 1, maxNoiseMultiplier: noiseMultiplier, hasBundle: true}
+	var sum, squareSum float64
+	for range sampleCount {
+		excess := testutil.Must(count.drawScoreIncrement())/maxBundleShift + maxBundleShift/2
+		sum, squareSum = sum+excess, squareSum+excess*excess
+	}
+	// Both estimates have a standard deviation of at most 0.007.
+	mean, expectedMean := sum/sampleCount, 0.5/(countNoiseMargin*noiseMultiplier)
+	if deviation := math.Sqrt(squareSum/sampleCount - mean*mean); math.Abs(mean-expectedMean) > 0.045 || deviation < 0.965 {
+		t.Errorf("the excess has mean %v and deviation %v, expected %v and 1", mean, deviation, expectedMean)
 	}
 }
 

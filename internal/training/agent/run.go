@@ -42,6 +42,9 @@ func (agent *Agent) Run(
 		return err
 	}
 	defer study.Close()
+	if study.feed.spec.IsStatistics() {
+		return fmt.Errorf("study %q: %w", name, ErrStatisticsStudy)
+	}
 	if err := study.SetTiming(*cmp.Or(options.Timing, &agent.timing)); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 
 // sealBlockLength is the number of coordinates that get their noise and masks, and are observed,
 // before the next ones are read. A block and its copies take 256 kB of the L2 cache.
-const sealBlockLength = 16384
+const sealBlockLength = 64 * secagg.BlockAlignment
 
 // Trace holds copies of the vector, or of one block of it, at each step of Seal.
 // Only Masked has the check coordinates. Noised and Masked include RoundingError, so the survivors' Noised add up to the round's sum.

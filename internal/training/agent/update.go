@@ -50,6 +50,8 @@ type Update struct {
 	// reported marks the positions in patients that have a result or a failure.
 	reported roundwire.PositionMask
 	progress progress
+	// omittedSampledCount is the number of sampled patients whom OmitPatients has named.
+	omittedSampledCount int
 }
 
 type updateStage int
@@ -147,6 +149,13 @@ func (update *Update) CountUnfinishedPatients() int {
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
 	return update.progress.countUnfinished()
+}
+
+// CountZeroedPatients returns the number of GetPatients that have failed or have no finite result. It is valid until Seal.
+func (update *Update) CountZeroedPatients() int {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	return update.progress.failedCount + update.countNonFiniteResults()
 }
 
 // AddGradient clips the gradient of one of GetPatients, and adds it if the patient is sampled.

@@ -153,6 +153,7 @@ func (aggregator *aggregator) serveStudies(ctx context.Context, layout *pomonav1
 	defer stopWork()
 	aggregator.shardCount = layout.GetShardCount()
 	aggregator.enrollment = enrollment.NewCache(workCtx, int(layout.GetShardCount()), aggregator.ledger.GetEnrollment)
+	aggregator.prefetchEnrollment()
 
 	drainCtx, startDraining := context.WithCancel(ctx)
 	defer startDraining()
@@ -165,10 +166,11 @@ func (aggregator *aggregator) serveStudies(ctx context.Context, layout *pomonav1
 	set := newLeaseSet()
 	leases.Go(func() { set.runTurns(drainCtx) })
 	leases.Go(func() { aggregator.trackHeadroom(drainCtx, set) })
-	leases.Go(func() { aggregator.evictEnrollment(drainCtx) })
-	for decisionGroup := range layout.GetDecisionGroupCount() {
-		leases.Go(func() { newLease(aggregator, set, decisionGroup).holdLease(workCtx, drainCtx) })
-	}
+	leases.Go(func() {
+		aggregator.watchDecisionGroups(drainCtx, layout.GetDecisionGroupCount(), func(decisionGroup uint32) {
+			leases.Go(func() { newLease(aggregator, set, decisionGroup).holdLease(workCtx, drainCtx) })
+		})
+	})
 	aggregator.registerMonitoring(ctx)
 	slog.Info("aggregator started", "address", aggregator.address, "decision_group_count", layout.GetDecisionGroupCount())
 

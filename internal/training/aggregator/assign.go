@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	cryptorand "crypto/rand"
+	"maps"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -15,31 +16,47 @@ import (
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
-// collectPatients returns the eligible patients of lists.
-func collectPatients(lists []*patientList) *patient.Set {
-	var setsByShard [patient.MaxShardCount]*patient.Set
-	visitShards(lists, func(pass shardPass) {
-		slots := resizeZeroed(&pass.buffers.slotBits, pass.wordCount)
-		for _, run := range pass.runs {
-			addSlots(slots, run.getIndexes())
-		}
-		setsByShard[pass.shard] = roaring.AddOffset(roaring.FromDense(slots, false), patient.MakeIndex(pass.shard, 0))
-	})
-	collected := patient.NewSet()
-	for _, set := range setsByShard {
-		if set != nil {
-			collected.Or(set)
-		}
-	}
-	return collected
+// namedPatients is the eligible patients of some lists.
+type namedPatients struct {
+	lists []*patientList
+	all   *patient.Set
+	// sharedByShard has those whom several lists name.
+	sharedByShard [patient.MaxShardCount]patient.PackedSet
 }
 
-// addSlots is not inlined, because its loop would then spill registers.
+// collectPatients takes time in proportion to the lists, as assignPatients does, however many other patients exist.
+func collectPatients(lists []*patientList) *namedPatients {
+	named := &namedPatients{lists: lists}
+	var setsByShard [patient.MaxShardCount]patient.PackedSet
+	visitShards(lists, func(pass shardPass) {
+		buffers := pass.buffers
+		for _, run := range pass.runs {
+			addNamings(buffers.words, buffers.usedWords, run.getIndexes())
+		}
+		for group, usedBits := range buffers.usedWords {
+			for ; usedBits != 0; usedBits &= usedBits - 1 {
+				wordIndex := 64*group + bits.TrailingZeros64(usedBits)
+				word, firstIndex := &buffers.words[wordIndex], patient.MakeIndex(pass.shard, uint32(64*wordIndex))
+				buffers.marked.AddWord(firstIndex, word.marked)
+				buffers.shared.AddWord(firstIndex, word.shared)
+			}
+		}
+		setsByShard[pass.shard], named.sharedByShard[pass.shard] = buffers.marked.BuildSet(), buffers.shared.BuildSet()
+	})
+	named.all = patient.UnpackUnion(setsByShard[:]...)
+	return named
+}
+
+// addNamings marks the patients, and makes those shared who were marked. It is not inlined, because its loop would then
+// spill registers.
 //
 //go:noinline
-func addSlots(slotBits []uint64, indexes []patient.Index) {
+func addNamings(words []slotWord, usedWords []uint64, indexes []patient.Index) {
 	for _, index := range indexes {
-		slotBits[patient.GetSlot(index)/64] |= 1 << (index % 64)
+		wordIndex := patient.GetSlot(index) / 64
+		word, bit := &words[wordIndex], uint64(1)<<(index%64)
+		word.marked, word.shared = word.marked|bit, word.shared|word.marked&bit
+		usedWords[wordIndex/64] |= 1 << (wordIndex % 64)
 	}
 }
 
@@ -55,7 +72,7 @@ func encodeExhausted(members []*member, named *patient.Set) []byte {
 		return nil
 	}
 	defer releaseIndexes(lists)
-	if exhausted := roaring.AndNot(collectPatients(lists), named); !exhausted.IsEmpty() {
+	if exhausted := roaring.AndNot(collectPatients(lists).all, named); !exhausted.IsEmpty() {
 		return patient.EncodeSet(exhausted)
 	}
 	return nil
@@ -64,15 +81,16 @@ func encodeExhausted(members []*member, named *patient.Set) []byte {
 // assignPatients adds each eligible patient that is not in denied to the mask of one list that names it, because a
 // patient in k updates would cost k² times what the ledger charges. The choice is uniform, secret, and independent for
 // each patient, so that no client gets all patients that several hospitals share. denied must be a subset of
-// collectPatients(lists).
+// named.all.
 //
 // A naming is one position of one list. Whether its patient is shared or denied is unpredictable, so no loop branches on that.
-func assignPatients(lists []*patientList, denied *patient.Set) {
+func (named *namedPatients) assignPatients(denied *patient.Set) {
+	deniedByShard := maps.Collect(patient.PackSet(denied).SplitByShard())
 	// Adjacent runs of a list share a byte of its mask.
 	var masksMutex sync.Mutex
-	visitShards(lists, func(pass shardPass) {
+	visitShards(named.lists, func(pass shardPass) {
 		buffers := pass.buffers
-		sharedCount := buffers.classifyPatients(pass, denied)
+		sharedCount := buffers.classifyPatients(named.sharedByShard[pass.shard], deniedByShard[pass.shard])
 		buffers.claims, buffers.sharedNamings = buffers.claims[:0], buffers.sharedNamings[:0]
 		for _, run := range pass.runs {
 			for indexes := range slices.Chunk(run.getIndexes(), roundwire.MaxAddedPositionCount) {
@@ -95,11 +113,14 @@ func assignPatients(lists []*patientList, denied *patient.Set) {
 
 // passBuffers is the memory of one worker, which it reuses for each shard.
 type passBuffers struct {
-	// slotBits has one bit for each slot. A random access costs a Roaring bitmap two binary searches.
-	slotBits []uint64
-	words    []slotWord
-	// firstRanks has, for each of words, the number of shared patients before it.
-	firstRanks []uint32
+	// words describes the slots, because a random access costs a Roaring bitmap two binary searches. usedWords has a bit for
+	// each of words that may be nonzero, so that no pass reads or clears the others. Both are zero between passes.
+	words     []slotWord
+	usedWords []uint64
+	// firstRanks has, for each of words that has a shared patient, the number of those before it.
+	firstRanks     []uint32
+	marked, shared patient.SetBuilder
+	batch          []patient.Index
 	// claims has one bit for each naming, which is set if its list gets the patient.
 	claims []uint64
 	// sharedNamings has each naming of a shared patient, plus the patient's slot.
@@ -109,67 +130,72 @@ type passBuffers struct {
 	randomWords [1024]uint32
 }
 
-// slotWord describes 64 slots. A patient's bit is in named if any list names it, and in shared if several do.
-type slotWord struct{ named, shared uint64 }
+// slotWord describes 64 slots. A patient's bit is in shared if several lists name it. collectPatients marks the named
+// patients, and assignPatients the denied ones, who are then not shared.
+type slotWord struct{ marked, shared uint64 }
 
 // An element of sharedNamings or reservoirs is the index of a naming's bit in claims, times claimUnit, plus a smaller number.
 const claimUnit = patient.MaxSlotCount
 
-// resizeZeroed sets *buffer to length zero elements, and returns it.
-func resizeZeroed[Element any](buffer *[]Element, length int) []Element {
+// resizeBuffer sets *buffer to length elements. Those beyond its former capacity are zero.
+func resizeBuffer[Element any](buffer *[]Element, length int) []Element {
 	*buffer = slices.Grow((*buffer)[:0], length)[:length]
-	clear(*buffer)
 	return *buffer
 }
 
-// classifyPatients sets words and firstRanks as if no list named a denied patient, and returns the number of shared patients.
-func (buffers *passBuffers) classifyPatients(pass shardPass, denied *patient.Set) (sharedCount int) {
-	words, firstRanks := resizeZeroed(&buffers.words, pass.wordCount), resizeZeroed(&buffers.firstRanks, pass.wordCount)
-	for _, run := range pass.runs {
-		addNamings(words, run.getIndexes())
-	}
-	for batch := range patient.IterateBatches(patient.SelectShard(denied, pass.shard)) {
-		for _, index := range batch {
-			words[patient.GetSlot(index)/64].named &^= 1 << (index % 64)
+// runPass calls visit with buffers that cover the slots up to lastSlot, and then clears them.
+func (buffers *passBuffers) runPass(lastSlot uint32, visit func()) {
+	groupCount := int(lastSlot/64/64 + 1)
+	words, usedWords := resizeBuffer(&buffers.words, 64*groupCount), resizeBuffer(&buffers.usedWords, groupCount)
+	resizeBuffer(&buffers.firstRanks, len(words))
+	visit()
+	for group, usedBits := range usedWords {
+		for ; usedBits != 0; usedBits &= usedBits - 1 {
+			words[64*group+bits.TrailingZeros64(usedBits)] = slotWord{}
 		}
 	}
-	for wordIndex := range words {
-		word := &words[wordIndex]
-		word.shared &= word.named
-		firstRanks[wordIndex] = uint32(sharedCount)
-		sharedCount += bits.OnesCount64(word.shared)
-	}
-	return sharedCount
+	clear(usedWords)
 }
 
-//go:noinline
-func addNamings(words []slotWord, indexes []patient.Index) {
-	for _, index := range indexes {
-		word, bit := &words[patient.GetSlot(index)/64], uint64(1)<<(index%64)
-		word.named, word.shared = word.named|bit, word.shared|word.named&bit
+// classifyPatients sets words and firstRanks, and returns the number of shared patients who are not denied.
+func (buffers *passBuffers) classifyPatients(shared, denied patient.PackedSet) (sharedCount int) {
+	words, usedWords, firstRanks := buffers.words, buffers.usedWords, buffers.firstRanks
+	for batch := range denied.IterateBatches(&buffers.batch) {
+		addNamings(words, usedWords, batch)
 	}
+	for batch := range shared.IterateBatches(&buffers.batch) {
+		for _, index := range batch {
+			wordIndex := patient.GetSlot(index) / 64
+			word := &words[wordIndex]
+			firstRanks[wordIndex] = uint32(sharedCount - bits.OnesCount64(word.shared))
+			isAdmitted := ^word.marked >> (index % 64) & 1
+			word.shared, sharedCount = word.shared|isAdmitted<<(index%64), sharedCount+int(isAdmitted)
+			usedWords[wordIndex/64] |= 1 << (wordIndex % 64)
+		}
+	}
+	return sharedCount
 }
 
 // claimUnshared appends one element to claims for at most 64 indexes of one list. Its bit i is set if no other list
 // names indexes[i]. The namings of shared patients go to sharedNamings.
 func (buffers *passBuffers) claimUnshared(indexes []patient.Index) {
-	namedBits, sharedBits := readSlotBits(buffers.words, indexes)
+	deniedBits, sharedBits := readSlotBits(buffers.words, indexes)
 	firstClaimIndex, namings := uint64(64*len(buffers.claims)), buffers.sharedNamings
 	for remaining := sharedBits; remaining != 0; remaining &= remaining - 1 {
 		position := bits.TrailingZeros64(remaining)
 		namings = append(namings, (firstClaimIndex+uint64(position))*claimUnit+uint64(patient.GetSlot(indexes[position])))
 	}
-	buffers.claims, buffers.sharedNamings = append(buffers.claims, namedBits&^sharedBits), namings
+	buffers.claims, buffers.sharedNamings = append(buffers.claims, (1<<len(indexes)-1)&^(deniedBits|sharedBits)), namings
 }
 
 //go:noinline
-func readSlotBits(words []slotWord, indexes []patient.Index) (namedBits, sharedBits uint64) {
+func readSlotBits(words []slotWord, indexes []patient.Index) (markedBits, sharedBits uint64) {
 	for position := len(indexes) - 1; position >= 0; position-- {
 		index := indexes[position]
 		word := &words[patient.GetSlot(index)/64]
-		namedBits, sharedBits = 2*namedBits+word.named>>(index%64)&1, 2*sharedBits+word.shared>>(index%64)&1
+		markedBits, sharedBits = 2*markedBits+word.marked>>(index%64)&1, 2*sharedBits+word.shared>>(index%64)&1
 	}
-	return namedBits, sharedBits
+	return markedBits, sharedBits
 }
 
 // claimShared sets the bit in claims of one naming of each shared patient. A patient's k-th naming replaces the choice
@@ -177,7 +203,8 @@ func readSlotBits(words []slotWord, indexes []patient.Index) (namedBits, sharedB
 func (buffers *passBuffers) claimShared(sharedCount int) {
 	var seed [kernel.SeedSize]byte
 	cryptorand.Read(seed[:])
-	words, firstRanks, reservoirs := buffers.words, buffers.firstRanks, resizeZeroed(&buffers.reservoirs, sharedCount)
+	words, firstRanks, reservoirs := buffers.words, buffers.firstRanks, resizeBuffer(&buffers.reservoirs, sharedCount)
+	clear(reservoirs)
 	for start := 0; start < len(buffers.sharedNamings); start += len(buffers.randomWords) {
 		namings := buffers.sharedNamings[start:min(start+len(buffers.randomWords), len(buffers.sharedNamings))]
 		randomWords := buffers.randomWords[:len(namings)]
@@ -204,7 +231,7 @@ func collectAssigned(lists []*patientList) *patient.Set {
 		assignedLists[index] = list.selectAssigned()
 	}
 	defer releaseIndexes(assignedLists)
-	return collectPatients(assignedLists)
+	return collectPatients(assignedLists).all
 }
 
 // shardPass is the part of a pass over all lists that concerns one shard. One shard's bitset fits a
@@ -212,10 +239,8 @@ func collectAssigned(lists []*patientList) *patient.Set {
 type shardPass struct {
 	shard uint32
 	// runs is in the order of the lists.
-	runs []patientRun
-	// wordCount words of 64 slots cover the patients of runs.
-	wordCount int
-	buffers   *passBuffers
+	runs    []patientRun
+	buffers *passBuffers
 }
 
 var freePassBuffers memory.FreeList[*passBuffers]
@@ -243,7 +268,7 @@ func visitShards(lists []*patientList, visit func(shardPass)) {
 		defer freePassBuffers.FreeValue(buffers)
 		for shard := firstShard; shard < len(runsByShard); shard += stride {
 			if runs := runsByShard[shard]; len(runs) > 0 {
-				visit(shardPass{uint32(shard), runs, int(patient.GetSlot(lastIndexes[shard])/64 + 1), buffers})
+				buffers.runPass(patient.GetSlot(lastIndexes[shard]), func() { visit(shardPass{uint32(shard), runs, buffers}) })
 			}
 		}
 	}

@@ -53,13 +53,13 @@ func TestEachAdmittedPatientHasExactlyOneClient(t *testing.T) {
 			lists[index] = newPatientList(indexes, confirmedSets[index].ToArray())
 			expectedNamed.Or(confirmedSets[index])
 		}
-		named := collectPatients(lists)
+		named := collectPatients(lists).all
 		if !named.Equals(expectedNamed) {
 			t.Fatalf("named set is %v, expected %v", named, expectedNamed)
 		}
 		admitted := named.Clone()
 		admitted.AndNot(drawSet(t, "denied"))
-		assignPatients(lists, roaring.AndNot(named, admitted))
+		collectPatients(lists).assignPatients(roaring.AndNot(named, admitted))
 		releaseIndexes(lists)
 
 		var allAssigned []patient.Index
@@ -85,7 +85,7 @@ func TestSharedPatientRotatesAmongClients(t *testing.T) {
 		for index := range lists {
 			lists[index] = newPatientList([]patient.Index{5}, []patient.Index{5})
 		}
-		assignPatients(lists, patient.NewSet())
+		collectPatients(lists).assignPatients(patient.NewSet())
 		for index, list := range lists {
 			winCounts[index] += len(listAssigned(list))
 		}
@@ -95,13 +95,13 @@ func TestSharedPatientRotatesAmongClients(t *testing.T) {
 	}
 }
 
-// drawCohort returns each client's patients, among 14M on 16 shards.
-func drawCohort(clientCount, patientsPerClient int) [][]patient.Index {
+// drawCohort returns each client's patients, among patientCount on 16 shards.
+func drawCohort(clientCount, patientsPerClient int, patientCount uint32) [][]patient.Index {
 	random := rand.New(rand.NewPCG(1, 2))
 	cohort := make([][]patient.Index, clientCount)
 	for client := range cohort {
 		for range patientsPerClient {
-			cohort[client] = append(cohort[client], patient.MakeIndex(random.Uint32N(16), random.Uint32N(875_000)))
+			cohort[client] = append(cohort[client], patient.MakeIndex(random.Uint32N(16), random.Uint32N(patientCount/16)))
 		}
 		slices.Sort(cohort[client])
 		cohort[client] = slices.Compact(cohort[client])
@@ -118,10 +118,10 @@ func newPatientLists(cohort [][]patient.Index) (lists []*patientList) {
 
 // The lists span several workers and many batches of random words, and give bitmap containers on every shard.
 func TestLongListsGiveEachAdmittedPatientToOneClient(t *testing.T) {
-	cohort := drawCohort(22, 100_000)
+	cohort := drawCohort(22, 100_000, 14e6)
 	lists, claimed := newPatientLists(cohort), patient.NewSet(cohort[3]...)
-	named := collectPatients(lists)
-	assignPatients(lists, claimed)
+	named := collectPatients(lists).all
+	collectPatients(lists).assignPatients(claimed)
 	for client, list := range lists {
 		for _, index := range listAssigned(list) {
 			if !claimed.CheckedAdd(index) {
@@ -143,7 +143,7 @@ func TestCommonPatientsAreSpreadOverTheClients(t *testing.T) {
 		indexes[slot] = patient.Index(slot)
 	}
 	lists := newPatientLists(slices.Repeat([][]patient.Index{indexes}, 4))
-	assignPatients(lists, patient.NewSet())
+	collectPatients(lists).assignPatients(patient.NewSet())
 	for client, list := range lists {
 		if count := len(listAssigned(list)); count < 800 || count > 1200 {
 			t.Errorf("client %d has %d of 4,000 common patients, expected 800 to 1,200", client, count)
@@ -157,23 +157,23 @@ func TestDenseCohortSurvivesEncoding(t *testing.T) {
 	for slot := uint32(0); slot < 3*patient.BlockSlotCount; slot += 1 + slot/patient.BlockSlotCount*20 {
 		indexes = append(indexes, patient.MakeIndex(2, slot))
 	}
-	decoded, err := patient.DecodeSet(patient.EncodeSet(collectPatients(newPatientLists([][]patient.Index{indexes}))))
+	decoded, err := patient.DecodeSet(patient.EncodeSet(collectPatients(newPatientLists([][]patient.Index{indexes})).all))
 	if err != nil || !slices.Equal(decoded.ToArray(), indexes) {
 		t.Errorf("decoded set differs from the %d named patients, with error %v", len(indexes), err)
 	}
 }
 
-// BenchmarkAssignPatients makes both passes over 3.4M namings of 3M patients, or a thirtieth of that.
+// BenchmarkAssignPatients makes both passes over 3.4M namings of 3M patients, or over a smaller cohort.
 func BenchmarkAssignPatients(b *testing.B) {
-	for _, load := range []struct{ clientCount, patientsPerClient, deniedPercent int }{
-		{2000, 1700, 1}, {64, 53_000, 5}, {64, 53_000, 90}, {64, 1800, 5},
+	for _, load := range []struct{ clientCount, patientsPerClient, deniedPercent, patientCount int }{
+		{2000, 1700, 1, 14e6}, {64, 53_000, 5, 14e6}, {64, 53_000, 90, 14e6}, {64, 1800, 5, 14e6},
+		{2000, 1700, 1, 140e6}, {64, 1800, 5, 140e6}, {12, 400, 10, 140e6},
 	} {
 		b.Run(fmt.Sprintf("%+v", load), func(b *testing.B) {
-			lists := newPatientLists(drawCohort(load.clientCount, load.patientsPerClient))
-			denied := collectPatients(lists[:load.clientCount*load.deniedPercent/100])
+			lists := newPatientLists(drawCohort(load.clientCount, load.patientsPerClient, uint32(load.patientCount)))
+			denied := collectPatients(lists[:load.clientCount*load.deniedPercent/100]).all
 			for b.Loop() {
-				collectPatients(lists)
-				assignPatients(lists, denied)
+				collectPatients(lists).assignPatients(denied)
 			}
 		})
 	}

@@ -43,18 +43,22 @@ func TestSumIsStoredAtItsUploadsWidth(t *testing.T) {
 	ledger := &rereadingLedger{thirdVersion: thirdVersion, sums: make(chan [2][]byte, 1)}
 	cluster.startAggregator(t, "first", func(started *aggregator) { ledger.LedgerServiceClient, started.ledger = started.ledger, ledger })
 
+	const groupedParameterCount = 2*secagg.BlockAlignment + smallParameterCount
 	for _, testCase := range []struct {
 		name                              string
+		parameterCount                    int
 		maxCohortSize                     uint64
 		hasThirdVersionClient             bool
 		expectedOffered, expectedSumWidth int
 	}{
-		{"half", 100, false, 16, 16},
-		{"mixed", 100, true, 16, 32},
-		{"three-bytes", 100_000, false, 24, 24},
-		{"whole", 20_000_000, false, 32, 32},
+		{"short", smallParameterCount, 100, false, 12, 16},
+		{"narrow", groupedParameterCount, 100, false, 12, 12},
+		{"half", groupedParameterCount, 100_000, false, 16, 16},
+		{"mixed", groupedParameterCount, 100, true, 12, 32},
+		{"three-bytes", smallParameterCount, 100_000, false, 24, 24},
+		{"whole", smallParameterCount, 20_000_000, false, 32, 32},
 	} {
-		study := cluster.createStudy(t, testCase.name, threeHospitals, smallParameterCount,
+		study := cluster.createStudy(t, testCase.name, threeHospitals, testCase.parameterCount,
 			func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = testCase.maxCohortSize })
 		if client := study.clients[1]; testCase.hasThirdVersionClient {
 			client.control = transport.NewDialer(client.local, nil).WithVersion(clusterversion.Third).

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -12,6 +13,8 @@ import (
 )
 
 func TestPrefetchesAreSpreadOverTime(t *testing.T) {
+	// The race detector can crash if several threads run expired timers of one bubble (compare go.dev/issue/78156).
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, testCase := range []struct{ period, expectedSpread time.Duration }{
 		{30 * time.Second, 2 * time.Second}, {4 * time.Second, time.Second}, {0, 0},
 	} {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	pomona "github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -128,6 +129,9 @@ func (cluster *testCluster) startAggregator(t *testing.T, name string, configure
 // testStudy is a study with its own clients and patients. Client i has the patients "own-i" and
 // "shared".
 type testStudy struct {
+	// tuning is the one that checkWeights expects.
+	tuning *pomonav1.Tuning
+
 	t       *testing.T
 	cluster *testCluster
 	spec    *studyspec.Spec
@@ -242,7 +246,7 @@ func (study *testStudy) waitForRelease(survivors []*participation) (costUnits ui
 	id, parameters := survivors[0].request.GetAttempt(), survivors[0].assignment.Context.Parameters
 	outcome := study.waitForOutcome(id, pomonav1.OutcomeState_OUTCOME_STATE_MODEL_RELEASED)
 	released := requireValue(study.cluster.admin.GetModel(t.Context(),
-		&pomonav1.GetModelRequest{Study: id.GetStudy(), Version: &id.Round, IncludeSurvivors: true}))(t)
+		&pomonav1.GetModelRequest{Study: id.GetStudy(), Version: &id.Round, IncludeSurvivors: true, MetadataOnly: true}))(t)
 
 	var names []string
 	countsByHospital, largestCount := map[string]int{}, 0
@@ -277,9 +281,9 @@ func (study *testStudy) checkWeights(rounds ...[]*participation) {
 		sum := requireValue(quantization.NewCodec(roundContext.Parameters,
 			roundContext.DeriveRotationSeed()).DecodeDithered(nil, sumPlaintexts(survivors)))(t)
 		deviation := model.ComputeNoiseDeviation(roundContext.Parameters, sum, len(survivors))
-		version = requireValue(study.spec.GetModelOptimizer().ComputeNextVersion(version, sum, deviation))(t)
+		version = requireValue(study.spec.GetUpdate(study.tuning, roundContext.Round).ComputeNextVersion(version, sum, deviation))(t)
 	}
-	released := requireValue(study.cluster.admin.GetModel(t.Context(), &pomonav1.GetModelRequest{Study: study.spec.GetName()}))(t)
+	released := requireValue((&pomona.Ledger{LedgerServiceClient: study.cluster.admin}).DownloadModel(t.Context(), study.spec.GetName(), nil))(t)
 	if !slices.Equal(released.GetWeights(), version.File) {
 		t.Errorf("version %d differs from the expected weights, which start with %v",
 			released.GetModel().GetVersion(), version.Weights.GetWeights()[:smallParameterCount])

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
-	"github.com/pomona-consortium/pomona/internal/ops/cpuusage"
 )
 
 // The decision groups even out the loads that aggregators report. An aggregator without headroom adds a penalty to
@@ -33,9 +32,9 @@ func computeLoadPenalty(penalty, load, utilization float64) float64 {
 
 // trackHeadroom maintains the load penalty of set until ctx ends.
 func (aggregator *aggregator) trackHeadroom(ctx context.Context, set *leaseSet) {
-	meter := cpuusage.NewMeter()
+	meter := newCPUMeter()
 	for startTime := time.Now(); transport.Sleep(ctx, headroomInterval) == nil; startTime = time.Now() {
-		utilization := meter.MeasureUtilization()
+		utilization := meter.measureUtilization()
 		// A shortage of memory, connections or bandwidth shows as shed work.
 		if len(aggregator.refusals.ListShedWorkSince(startTime)) > 0 {
 			utilization = 1

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,7 +74,7 @@ func (runner *studyRunner) releaseRound(ctx context.Context, committed *pomonav1
 	if err := trustees.checkSignersRemain(committed); err != nil {
 		return runner.failRound(ctx, log, id, reasonSignersRemoved, err)
 	}
-	// The study's allow_noisy_rounds may have changed since the attempt opened.
+	// The study's allow_noisy_rounds may have changed since the attempt opened, and the commit has fixed its tuning.
 	var refresh errgroup.Group
 	var study *pomonav1.Study
 	refresh.Go(func() (err error) {
@@ -151,6 +152,10 @@ func (runner *studyRunner) computeNextModel(
 		return nil, err
 	}
 	defer freeGradients.FreeValue(decoded.Gradient)
+	if runner.definition.spec.IsStatistics() {
+		release.EvaluationReport = &pomonav1.EvaluationReport{StatisticsSum: slices.Clone(decoded.Gradient)}
+		return runner.latestModel.repeatAs(roundContext.Round), nil
+	}
 	if spec, latest := runner.definition.spec.StudySpec, runner.latestModel; evaluation.IsEvaluationRound(spec, roundContext.Round) {
 		release.Evaluation, release.EvaluationReport = evaluation.DecodeSum(spec, decoded)
 		return latest.repeatAs(roundContext.Round), nil
@@ -168,7 +173,8 @@ func (runner *studyRunner) computeNextModel(
 			survivorCount++
 		}
 	}
-	updated, err := runner.definition.spec.GetModelOptimizer().ComputeNextVersion(runner.latestModel.Version, decoded,
+	update := runner.definition.spec.GetUpdate(runner.record.GetCommittedTuning(), roundContext.Round)
+	updated, err := update.ComputeNextVersion(runner.latestModel.Version, decoded,
 		model.ComputeNoiseDeviation(roundContext.Parameters, decoded, survivorCount))
 	if err != nil {
 		return nil, err

@@ -106,6 +106,11 @@ func (schedule schedule) planAttempt(now time.Time, chargedSlot uint64) (plan, t
 		latestUploadDeadline: latestUploadDeadline,
 		nextSlotStart:        slotStart.Add(schedule.period),
 	}
+	// A late attempt gives up as much as half of its join window too, so that a failure near the usual upload deadline still
+	// leaves time for a retry. Its clients are already waiting.
+	if shortfall := schedule.getMinTrainingTime() - planned.uploadDeadline.Sub(planned.joinDeadline); shortfall > 0 && windowStart != slotStart {
+		planned.joinDeadline = planned.joinDeadline.Add(-min(shortfall, schedule.joinTimeout/2))
+	}
 	// The next slot can be the charged one if the previous lease holder's clock was ahead. After
 	// alignSlots, no later one can.
 	isCharged := chargedSlot == slot || chargedSlot == slot+1

@@ -64,7 +64,6 @@ func (aggregator *aggregator) AwaitAttempt(
 	if err != nil {
 		return nil, err
 	}
-	aggregator.enrollment.RetainHospital(transport.GetPrincipal(ctx).Hospital)
 	ctx, cancel := context.WithTimeout(ctx, roundwire.AwaitTimeout)
 	defer cancel()
 	for {

@@ -57,7 +57,7 @@ func (clients *trusteeClients) probeSigners(ctx context.Context, missing *missin
 	}
 	ctx, cancel := context.WithTimeout(ctx, trusteeCallTimeout)
 	defer cancel()
-	replies := callTrustees(clients, missing.request.GetAttempt().GetStudy(), missing.trusteeIndexes,
+	replies := callTrustees(clients, "probe", missing.request.GetAttempt().GetStudy(), missing.trusteeIndexes,
 		func(_ int, process *trusteeProcess) (*pomonav1.RevealSharesResponse, error) {
 			return process.RevealShares(ctx, missing.request)
 		})

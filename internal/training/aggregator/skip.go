@@ -31,7 +31,9 @@ func (attempt *attempt) waitsForAbsentClients() bool {
 	schedule := attempt.definition.schedule
 	attemptInterval := schedule.joinTimeout + maxRetryDelay
 	if schedule.period > 0 {
-		attemptInterval = min(attemptInterval, max(schedule.period, minRetryPeriod))
+		// A slot's last attempt can start less than one interval before the next slot's first.
+		period := max(schedule.period, minRetryPeriod)
+		attemptInterval = period / ((period + attemptInterval - 1) / attemptInterval)
 	}
 	return int64(attempt.id.GetAttempt()) <= int64(absentClientTimeout/attemptInterval)
 }

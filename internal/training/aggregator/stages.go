@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -125,12 +126,12 @@ func (runner *studyRunner) runAttempt(ctx context.Context, attempt *attempt) (*p
 	}
 	stagingCtx, stopStaging := context.WithCancel(ctx)
 	defer stopStaging()
-	prefixes := runner.startStaging(stagingCtx, attempt, closed.MaskedSum.Bytes)
+	stagings := runner.startStaging(stagingCtx, attempt, closed.MaskedSum.Bytes)
 	committed, err := runner.prepareRound(ctx, attempt, trustees, admission.roster, closed)
 	if err != nil {
 		return nil, err
 	}
-	if err := runner.commitRound(ctx, attempt, admission.members, closed, committed, prefixes); err != nil {
+	if err := runner.commitRound(ctx, attempt, admission.members, closed, committed, stagings); err != nil {
 		return nil, err
 	}
 	attempt.endAttempt("the round is charged")
@@ -146,6 +147,9 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 		return nil, err
 	}
 	joined := attempt.closeJoining()
+	if err := attempt.checkClientCount(len(joined)); err != nil {
+		return nil, runner.refuseRoster(attempt, joined, err)
+	}
 	entries := make([]secagg.RosterEntry, len(joined))
 	for index, member := range joined {
 		entries[index] = secagg.RosterEntry{Key: member.key, JoinNonce: member.join.nonce}
@@ -196,7 +200,8 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		lists[index], postponedCount = member.patients, postponedCount+uint64(member.postponedCount)
 	}
 	defer releaseIndexes(lists)
-	named := collectPatients(lists)
+	collected := collectPatients(lists)
+	named := collected.all
 	exhaustedSet := encodeExhausted(members, named)
 	if named.IsEmpty() && exhaustedSet == nil {
 		runner.recordMissingHospitals(ctx, attempt, members, false)
@@ -216,6 +221,9 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	if err != nil {
 		return fmt.Errorf("admitted_patient_set: %w", err)
 	}
+	if err := attempt.checkShards(reserved.GetUnavailableShards()); err != nil {
+		return err
+	}
 	isShardMissing := len(reserved.GetUnavailableShards()) > 0
 	if admitted.IsEmpty() {
 		runner.recordMissingHospitals(ctx, attempt, members, isShardMissing)
@@ -230,7 +238,7 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 		return refusal{reasonCohortTooLarge, err}
 	}
 	attempt.admittedPatientSet = reserved.GetAdmittedPatientSet()
-	assignPatients(lists, roaring.AndNot(named, admitted))
+	collected.assignPatients(roaring.AndNot(named, admitted))
 	if err := checkHospitalCount(members); err != nil {
 		runner.recordMissingHospitals(ctx, attempt, members, isShardMissing)
 		return refusal{reasonTooFewHospitals, err}
@@ -255,7 +263,8 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 			runner.backoff.recordAbort(attempt.plan.slot)
 		}
 	} else {
-		err = checkHospitalCount(admission.listSurvivors())
+		survivors := admission.listSurvivors()
+		err = cmp.Or(checkHospitalCount(survivors), attempt.checkClientCount(len(survivors)))
 	}
 	if err != nil {
 		attempt.lacksClients = true
@@ -296,7 +305,7 @@ func (runner *studyRunner) prepareRound(
 // commitRound charges the survivors' patients at the cost of the noise that the survivors added.
 func (runner *studyRunner) commitRound(
 	ctx context.Context, attempt *attempt, members []*member, closed *secagg.ClosedRound, prepared *pomonav1.GetCommittedRoundResponse,
-	prefixes <-chan *pomonav1.StagedPrefix,
+	stagings <-chan stagingResult,
 ) error {
 	noiseMultiplier, err := closed.Record.Context.Parameters.ComputeEffectiveNoiseMultiplier(closed.HonestSurvivorCount)
 	if err != nil {
@@ -327,10 +336,7 @@ func (runner *studyRunner) commitRound(
 		RosterClientCount:   uint32(len(members)),
 		Survivors:           survivors,
 	}
-	if err := checkCommitSize(request); err != nil {
-		return err
-	}
-	response, err := runner.sendCommit(ctx, request, <-prefixes)
+	response, err := runner.sendCommit(ctx, request, <-stagings)
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
@@ -344,7 +350,7 @@ func (runner *studyRunner) commitRound(
 	return nil
 }
 
-// checkCommitSize refuses a commit that exceeds one message. GetCommittedRound returns less than the commit has, so any
+// checkCommitSize refuses a commit that exceeds one message. GetCommittedRound returns no more than the commit has, so any
 // other can be read back.
 func checkCommitSize(request *pomonav1.CommitAttemptRequest) error {
 	if byteCount := proto.Size(request); byteCount > transport.MaxMessageBytes {

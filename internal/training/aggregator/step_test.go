@@ -26,23 +26,25 @@ type largeValueLedger struct {
 	pomonav1connect.LedgerServiceClient
 
 	mutex sync.Mutex // guards the fields below
-	// editStaging, unless it is nil, replaces the result of StageSum.
-	editStaging func(*pomonav1.StageSumResponse) error
+	// editStaging, unless it is nil, precedes the next StageRoundValue.
+	editStaging func(*pomonav1.StageRoundValueRequest) error
 	// stagedBytes has the staged prefix of each commit call.
 	stagedBytes []uint64
 	wholeRounds []uint64
 }
 
-func (ledger *largeValueLedger) StageSum(ctx context.Context, request *pomonav1.StageSumRequest) (*pomonav1.StageSumResponse, error) {
-	response, err := ledger.LedgerServiceClient.StageSum(ctx, request)
+func (ledger *largeValueLedger) StageRoundValue(
+	ctx context.Context, request *pomonav1.StageRoundValueRequest,
+) (*pomonav1.StageRoundValueResponse, error) {
+	var err error
 	ledger.mutex.Lock()
-	defer ledger.mutex.Unlock()
-	if err == nil && ledger.editStaging != nil {
-		if err := ledger.editStaging(response); err != nil {
-			return nil, err
-		}
+	if ledger.editStaging != nil {
+		err, ledger.editStaging = ledger.editStaging(request), nil
 	}
-	return response, err
+	if ledger.mutex.Unlock(); err != nil {
+		return nil, err
+	}
+	return ledger.LedgerServiceClient.StageRoundValue(ctx, request)
 }
 
 func (ledger *largeValueLedger) CommitAttempt(
@@ -139,19 +141,20 @@ func TestVersionsOfAdamAreStepsAcrossATakeover(t *testing.T) {
 
 func TestCommitContinuesAStagedSumOrSendsAllOfIt(t *testing.T) {
 	t.Parallel()
+	const chunkBytes = ledgerclient.ChunkBytes
 	cluster, ledger := startCluster(t), &largeValueLedger{}
 	cluster.startAggregator(t, "first", ledger.wrapAggregator)
-	study := cluster.createStudy(t, "staged", threeHospitals, stagedChunkBytes/2+100, func(spec *pomonav1.StudySpec) { spec.RoundCount = 3 })
+	study := cluster.createStudy(t, "staged", threeHospitals, chunkBytes*2/3+1000, func(spec *pomonav1.StudySpec) { spec.RoundCount = 3 })
 	var rounds [][]*participation
 	var previous *pomonav1.AttemptID
 	for _, testCase := range []struct {
 		name          string
-		editStaging   func(*pomonav1.StageSumResponse) error
+		editStaging   func(*pomonav1.StageRoundValueRequest) error
 		expectedBytes []uint64
 	}{
-		{"staged", nil, []uint64{stagedChunkBytes}},
-		{"refused", func(*pomonav1.StageSumResponse) error { return apierror.New(apierror.Overloaded, "refused") }, []uint64{0}},
-		{"expired", func(response *pomonav1.StageSumResponse) error { response.Staged.Id++; return nil }, []uint64{stagedChunkBytes, 0}},
+		{"staged", nil, []uint64{chunkBytes}},
+		{"refused", func(*pomonav1.StageRoundValueRequest) error { return apierror.New(apierror.Overloaded, "refused") }, []uint64{0}},
+		{"expired", func(request *pomonav1.StageRoundValueRequest) error { request.Part.Id++; return nil }, []uint64{chunkBytes, chunkBytes}},
 	} {
 		ledger.mutex.Lock()
 		ledger.editStaging, ledger.stagedBytes = testCase.editStaging, nil

@@ -100,7 +100,7 @@ func newStudyRunner(aggregator *aggregator, name string, cancel context.CancelFu
 // runStudy runs rounds until ctx ends. Once drainCtx has ended, it opens no further attempt.
 func (runner *studyRunner) runStudy(ctx, drainCtx context.Context) {
 	runner.logger.Info("study acquired")
-	go runner.aggregator.prefetchEnrollment()
+	runner.aggregator.prefetchEnrollment()
 	runner.backoff = runner.aggregator.overload.addStudy()
 	defer runner.backoff.removeStudy()
 	// idleCtx is for the waits that nothing is lost by interrupting.

@@ -17,7 +17,7 @@ const maxKeyTransferCount = 2
 // ignored, because prepareWithKeys sends whatever a trustee still lacks.
 func (clients *trusteeClients) startKeyTransfer(ctx context.Context, study string, trusteeIndexes []int, roster *secagg.Roster) {
 	compactRoster := roster.EncodeCompact()
-	callTrustees(clients, study, trusteeIndexes, func(_ int, process *trusteeProcess) (*pomonav1.AddClientKeysResponse, error) {
+	callTrustees(clients, "keys", study, trusteeIndexes, func(_ int, process *trusteeProcess) (*pomonav1.AddClientKeysResponse, error) {
 		return callWithKeys(ctx, roster, func(ctx context.Context, signedKeys [][]byte) (*pomonav1.AddClientKeysResponse, error) {
 			return process.AddClientKeys(ctx, &pomonav1.AddClientKeysRequest{Roster: compactRoster, SignedKeys: signedKeys})
 		})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -67,20 +69,28 @@ func (clients *trusteeClients) selectProcess(trusteeIndex int, study string) *tr
 }
 
 // callTrustees starts call for each of trusteeIndexes, and returns the channel of their replies.
-// The caller need not receive them all.
+// The caller need not receive them all. phase labels the metrics of the successful replies.
 func callTrustees[Value any](
-	clients *trusteeClients, study string, trusteeIndexes []int, call func(int, *trusteeProcess) (Value, error),
+	clients *trusteeClients, phase, study string, trusteeIndexes []int, call func(int, *trusteeProcess) (Value, error),
 ) <-chan trusteeReply[Value] {
 	replies := make(chan trusteeReply[Value], len(trusteeIndexes))
-	for _, trusteeIndex := range trusteeIndexes {
-		go func() {
+	startTime, timings := time.Now(), make([]monitoring.Reply, len(trusteeIndexes))
+	var calls sync.WaitGroup
+	for position, trusteeIndex := range trusteeIndexes {
+		calls.Go(func() {
 			value, err := call(trusteeIndex, clients.selectProcess(trusteeIndex, study))
 			if err != nil {
 				err = fmt.Errorf("trustee %q: %w", clients.committee.GetName(trusteeIndex), err)
+			} else {
+				timings[position] = monitoring.Reply{MemberIndex: trusteeIndex, Delay: time.Since(startTime)}
 			}
 			replies <- trusteeReply[Value]{trusteeIndex, value, err}
-		}()
+		})
 	}
+	go func() {
+		calls.Wait()
+		monitoring.ObserveFanOut("trustee_"+phase, slices.DeleteFunc(timings, func(reply monitoring.Reply) bool { return reply.Delay == 0 }))
+	}()
 	return replies
 }
 
@@ -103,7 +113,7 @@ func (clients *trusteeClients) startNonceFetch(ctx context.Context, study string
 		trusteeIndexes[index] = index
 	}
 	overloads := make([]atomic.Pointer[pomonav1.Error], len(trusteeIndexes))
-	replies := callTrustees(clients, study, trusteeIndexes, func(index int, process *trusteeProcess) (secagg.Nonce, error) {
+	replies := callTrustees(clients, "nonce", study, trusteeIndexes, func(index int, process *trusteeProcess) (secagg.Nonce, error) {
 		response, err := transport.RetryValue(ctx, transport.RetryPolicy{}, func(ctx context.Context) (*pomonav1.GetNonceResponse, error) {
 			response, err := process.GetNonce(ctx, &pomonav1.GetNonceRequest{})
 			if apierror.GetReason(err) == apierror.Overloaded {
@@ -211,6 +221,7 @@ func (clients *trusteeClients) collectSignatures(
 	trusteeIndexes := closed.Record.Context.ListTrustees()
 	replies := callTrustees(
 		clients,
+		"prepare",
 		study,
 		trusteeIndexes,
 		func(trusteeIndex int, process *trusteeProcess) (*pomonav1.PrepareRoundResponse, error) {
@@ -273,6 +284,7 @@ func (clients *trusteeClients) unmaskSum(
 	request := &pomonav1.RevealSharesRequest{Attempt: committed.GetAttempt(), Digest: committed.GetCertificate().GetDigest()}
 	replies := callTrustees(
 		clients,
+		"reveal",
 		request.GetAttempt().GetStudy(),
 		signerIndexes,
 		func(_ int, process *trusteeProcess) (*pomonav1.RevealSharesResponse, error) {

@@ -16,9 +16,9 @@ func (aggregator *aggregator) serveUpload(writer http.ResponseWriter, request *h
 	roundwire.ServeUpload(writer, request, aggregator.buffers, aggregator.authorizeUpload)
 }
 
-// selectUploadBitWidth leaves an evaluation's vectors whole. They are short, and its intervals assume exactly the privacy noise.
+// selectUploadBitWidth leaves the vectors of evaluations and statistics whole. They are short, and their intervals assume exactly the privacy noise.
 func (attempt *attempt) selectUploadBitWidth(roundContext *secagg.Context) int {
-	if evaluation.IsEvaluationRound(attempt.definition.spec.StudySpec, roundContext.Round) {
+	if spec := attempt.definition.spec; spec.IsStatistics() || evaluation.IsEvaluationRound(spec.StudySpec, roundContext.Round) {
 		return secagg.WholeBitWidth
 	}
 	return roundContext.Parameters.SelectUploadBitWidth()

@@ -63,7 +63,7 @@ func (cluster *testCluster) countVectors(t *testing.T) (uploadCount, modelCount 
 		response, err := pomonav1connect.NewRelayServiceClient(httpClient, transport.FormatURL(relay.Address)).ProbeRelay(t.Context(),
 			&pomonav1.ProbeRelayRequest{})
 		mustSucceed(t, err)
-		uploadCount += int(response.GetUploadBytes()) / secagg.ComputeVectorSize(parameterCount, 16)
+		uploadCount += int(response.GetUploadBytes()) / secagg.ComputeVectorSize(parameterCount, 12)
 		modelCount += int(response.GetModelBytes()) / (parameterCount * roundwire.WordSize)
 	}
 	return uploadCount, modelCount

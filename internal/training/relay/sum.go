@@ -12,6 +12,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -228,22 +229,22 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector se
 			// The relay's deadline is later than the aggregator's, by the transit time of the admission.
 			return nil, apierror.New(apierror.Stale, "uploads have closed for %s", roundwire.FormatAttemptID(attempt.id))
 		case open == nil:
-			wholeBytes := vector.GetLength() * roundwire.WordSize
+			wholeBytes := vector.Length * roundwire.WordSize
 			if err := attempt.study.relay.reserveSumMemory(wholeBytes + len(sealedShares)); err != nil {
 				return nil, err
 			}
 			if attempt.flushTimer == nil {
 				attempt.scheduleFlush()
 			}
-			vector.Bytes = slices.Clone(vector.Bytes)
+			vector.Bytes = kernel.AppendVector(nil, vector.Bytes)
 			open = &sum{id: rand.Uint64(), openTime: now, vector: vector, wholeBytes: wholeBytes, done: make(chan struct{})}
 			attempt.openSum, attempt.sumsByID[open.id] = open, open
 		case open.shareBytes >= maxShareBytes:
 			return nil, apierror.New(apierror.Overloaded, "the relay's sum has %d bytes of shares, expected less than %d",
 				open.shareBytes, maxShareBytes)
-		case vector.GetLength() != open.vector.GetLength():
+		case vector.Length != open.vector.Length:
 			return nil, apierror.New(apierror.Unavailable, "the client's assignment has %d words, expected the %d of the other clients",
-				vector.GetLength(), open.vector.GetLength())
+				vector.Length, open.vector.Length)
 		default:
 			if err := attempt.study.relay.reserveSumMemory(len(sealedShares)); err != nil {
 				return nil, err

@@ -19,8 +19,10 @@ const (
 	maxBufferedBytes = 512 << 20
 	// bufferWaitTimeout exceeds progressTimeout, so stalled senders alone cannot cause a refusal.
 	bufferWaitTimeout = 10 * time.Second
-	// Buffers above maxSmallBufferBytes leave 1/smallShareDivisor of a pool to the others.
+	// Buffers above maxSmallBufferBytes leave 1/smallShareDivisor of a pool to the others, and those above maxLargeBufferBytes
+	// leave twice that.
 	maxSmallBufferBytes = 1 << 20
+	maxLargeBufferBytes = 16 << 20
 	smallShareDivisor   = 8
 )
 
@@ -31,10 +33,11 @@ func ComputeBufferBytes(limitBytes int64) int64 { return min(limitBytes/8, maxBu
 // one, TCP flow control holds its sender back.
 type BufferPool struct {
 	total *bufferShare
-	// large is for the large buffers, so the slow uploads of a large model block no small one.
-	large *bufferShare
-	// sharesByHospital and sharesByStudy map a name to its *bufferShare.
-	sharesByHospital, sharesByStudy sync.Map
+	// large and huge are for the buffers above maxSmallBufferBytes and maxLargeBufferBytes, so the slow uploads of a model
+	// block no upload of a much smaller one.
+	large, huge *bufferShare
+	// These map a name to its *bufferShare. One huge buffer can fill a hospital's share, so those have shares of their own.
+	sharesByHospital, hugeSharesByHospital, sharesByStudy sync.Map
 	// waiterCount counts the uploads that wait for any share.
 	waiterCount atomic.Int64
 	// freeBuffers[k] holds buffers of capacity 2^k, so that studies of similar sizes share them.
@@ -53,12 +56,15 @@ func newBufferShare(capacityBytes int64) *bufferShare {
 
 // NewBufferPool returns a pool that lends at most capacityBytes at a time. A buffer above a limit counts as the limit.
 func NewBufferPool(capacityBytes int64) *BufferPool {
-	return &BufferPool{total: newBufferShare(capacityBytes), large: newBufferShare(capacityBytes - capacityBytes/smallShareDivisor)}
+	smallBytes := capacityBytes / smallShareDivisor
+	return &BufferPool{
+		total: newBufferShare(capacityBytes), large: newBufferShare(capacityBytes - smallBytes), huge: newBufferShare(capacityBytes - 2*smallBytes),
+	}
 }
 
 // listOwnerShares returns the shares of an upload: a quarter of the pool for its hospital, unless that is empty, and three
 // quarters for its study. So a slow hospital leaves a part of its study's share to the others.
-func (pool *BufferPool) listOwnerShares(hospital, study string) (shares []*bufferShare) {
+func (pool *BufferPool) listOwnerShares(hospital, study string, wordCount int) (shares []*bufferShare) {
 	addShare := func(sharesByName *sync.Map, name string, capacityBytes int64) {
 		share, found := sharesByName.Load(name)
 		if !found {
@@ -66,7 +72,9 @@ func (pool *BufferPool) listOwnerShares(hospital, study string) (shares []*buffe
 		}
 		shares = append(shares, share.(*bufferShare))
 	}
-	if hospital != "" {
+	if hospital != "" && WordSize*wordCount > maxLargeBufferBytes {
+		addShare(&pool.hugeSharesByHospital, hospital, pool.total.capacityBytes/4)
+	} else if hospital != "" {
 		addShare(&pool.sharesByHospital, hospital, pool.total.capacityBytes/4)
 	}
 	addShare(&pool.sharesByStudy, study, pool.total.capacityBytes/4*3)
@@ -102,7 +110,11 @@ func (pool *BufferPool) releaseBuffer(buffer *[]uint32, ownerShares ...*bufferSh
 // listShares returns the shares that a buffer counts toward, in the order of their acquisition, and its size in them.
 func (pool *BufferPool) listShares(sizeClass int, ownerShares []*bufferShare) (shares []*bufferShare, byteCount int64) {
 	shares, byteCount = slices.Clip(ownerShares), int64(WordSize)<<sizeClass
-	if byteCount > maxSmallBufferBytes {
+	isLarge := byteCount > maxSmallBufferBytes
+	if byteCount > maxLargeBufferBytes {
+		shares, byteCount = append(shares, pool.huge), min(byteCount, pool.huge.capacityBytes)
+	}
+	if isLarge {
 		shares, byteCount = append(shares, pool.large), min(byteCount, pool.large.capacityBytes)
 	}
 	return append(shares, pool.total), byteCount

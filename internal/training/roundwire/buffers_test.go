@@ -27,3 +27,24 @@ func TestBufferPoolBoundsLentBytes(t *testing.T) {
 		acquireBuffer(1000)
 	})
 }
+
+func TestHugeUploadsBlockNoSmallerOneOfTheirHospitals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewBufferPool(8 * maxLargeBufferBytes)
+		acquireBuffer := func(hospital, study string, sizeBytes int) error {
+			_, err := pool.acquireBuffer(t.Context(), sizeBytes/WordSize, pool.listOwnerShares(hospital, study, sizeBytes/WordSize)...)
+			return err
+		}
+		for _, name := range []string{"a", "b", "c", "d", "a"} {
+			go func() { _ = acquireBuffer(name, name, 2*maxLargeBufferBytes) }()
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		for _, sizeBytes := range []int{maxLargeBufferBytes, maxSmallBufferBytes} {
+			if err := acquireBuffer("a", "small", sizeBytes); err != nil || time.Since(startTime) > 0 {
+				t.Errorf("a buffer of %d bytes has error %v after %s, expected it at once", sizeBytes, err, time.Since(startTime))
+			}
+		}
+		time.Sleep(3 * bufferWaitTimeout)
+	})
+}

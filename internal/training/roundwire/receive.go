@@ -122,13 +122,14 @@ func receiveUpload(
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	shares := buffers.listOwnerShares(target.Hospital, header.GetAttempt().GetStudy())
-	buffer, err := buffers.acquireBuffer(ctx, (vectorSize+WordSize-1)/WordSize, shares...)
+	wordCount := (vectorSize + WordSize - 1) / WordSize
+	shares := buffers.listOwnerShares(target.Hospital, header.GetAttempt().GetStudy(), wordCount)
+	buffer, err := buffers.acquireBuffer(ctx, wordCount, shares...)
 	if err != nil {
 		return nil, err
 	}
 	defer buffers.releaseBuffer(buffer, shares...)
-	vector := secagg.Vector{BitWidth: bitWidth, Bytes: kernel.ViewBytes(*buffer)[:vectorSize]}
+	vector := secagg.Vector{Length: target.WordCount, BitWidth: bitWidth, Bytes: kernel.ViewBytes(*buffer)[:vectorSize]}
 	if byteCount, err := io.ReadFull(body, vector.Bytes); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "vector ends after %d of %d bytes: %v", byteCount, vectorSize, err)
 	}

@@ -15,7 +15,7 @@ import (
 func TestUploadHoldsItsOwnersSharesUntilItEnds(t *testing.T) {
 	pool, deployment := NewBufferPool(1<<20), identitytest.NewDeployment(t, identity.DeploymentOptions{})
 	checkShares := func(isHeld bool) {
-		for index, share := range pool.listOwnerShares("north", "sepsis") {
+		for index, share := range pool.listOwnerShares("north", "sepsis", 1000) {
 			isFree := share.TryAcquire(share.capacityBytes)
 			if isFree {
 				share.Release(share.capacityBytes)

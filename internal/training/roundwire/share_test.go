@@ -29,12 +29,12 @@ func TestOneHospitalOrStudyDoesNotFillThePool(t *testing.T) {
 			pool := NewBufferPool(64 << 10)
 			for range 100 {
 				go func() {
-					_, _ = pool.acquireBuffer(t.Context(), 1000, pool.listOwnerShares(owners.hospital, "sepsis")...)
+					_, _ = pool.acquireBuffer(t.Context(), 1000, pool.listOwnerShares(owners.hospital, "sepsis", 1000)...)
 				}()
 			}
 			synctest.Wait()
 			startTime := time.Now()
-			_, err := pool.acquireBuffer(t.Context(), 1000, pool.listOwnerShares(owners.otherHospital, owners.otherStudy)...)
+			_, err := pool.acquireBuffer(t.Context(), 1000, pool.listOwnerShares(owners.otherHospital, owners.otherStudy, 1000)...)
 			if err != nil || time.Since(startTime) != 0 {
 				t.Errorf("another %s's buffer took %s with error %v, expected it at once", name, time.Since(startTime), err)
 			}

@@ -7,11 +7,11 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -125,7 +125,7 @@ func appendBody(prefix []byte, response *http.Response, maxBodyBytes int64) ([]b
 	if maxLength := maxBodyBytes - int64(len(prefix)); response.ContentLength < 0 || response.ContentLength > maxLength {
 		return prefix, fmt.Errorf("response has Content-Length %d, expected 0 to %d", response.ContentLength, maxLength)
 	}
-	body := slices.Grow(prefix, int(response.ContentLength))[:len(prefix)+int(response.ContentLength)]
+	body := kernel.GrowVector(prefix, int(response.ContentLength))[:len(prefix)+int(response.ContentLength)]
 	byteCount, err := io.ReadFull(response.Body, body[len(prefix):])
 	return body[:len(prefix)+byteCount], err
 }

@@ -301,7 +301,9 @@ func TestUnmaskSurvivesWrongShares(t *testing.T) {
 	if _, err := secagg.Unmask(closed.Record, closed.MaskedSum, shares); !errors.Is(err, secagg.ErrTooFewShares) {
 		t.Errorf("2 shares of the right size: error %v, expected ErrTooFewShares", err)
 	}
-	_, err := secagg.Unmask(closed.Record, secagg.Vector{BitWidth: secagg.WholeBitWidth, Bytes: closed.MaskedSum.Bytes[4:]}, shares)
+	_, err := secagg.Unmask(closed.Record, secagg.Vector{
+		Length: closed.MaskedSum.Length - 1, BitWidth: secagg.WholeBitWidth, Bytes: closed.MaskedSum.Bytes[4:],
+	}, shares)
 	requireErrorText(t, err, "maskedSum has length 12, expected 13")
 }
 

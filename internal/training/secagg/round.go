@@ -10,6 +10,8 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+
+	"github.com/pomona-consortium/pomona/internal/kernel"
 )
 
 // MaxSealedSharesSize bounds the sealed shares of one client, in bytes.
@@ -130,7 +132,7 @@ func (round *Round) AddUpload(contributions []Contribution, vector Vector) (acce
 		return round.acceptedCount, ErrRoundClosed
 	}
 	if round.acceptedCount == 0 {
-		round.maskedSum = Vector{vector.BitWidth, slices.Clone(vector.Bytes)}
+		round.maskedSum = Vector{vector.Length, vector.BitWidth, kernel.AppendVector(nil, vector.Bytes)}
 	} else {
 		round.maskedSum.AddVector(vector)
 	}

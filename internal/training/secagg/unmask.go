@@ -23,6 +23,9 @@ var (
 // minRangeLength amortizes the key schedule that each range repeats for each seed.
 const minRangeLength = 16384
 
+// rangeAlignment is a multiple of both alignments, which are powers of two.
+const rangeAlignment = max(BlockAlignment, kernel.MaskAlignment)
+
 // Unmask returns the sum of the survivors' vectors and of their rounding errors, without check coordinates.
 // shares maps a trustee index to what it revealed. No argument is modified.
 //
@@ -41,8 +44,7 @@ func Unmask(record *Record, maskedSum Vector, shares map[int][]byte) ([]uint32, 
 			candidates, shareSize, threshold, ErrTooFewShares)
 	}
 
-	vectorLength, byteWidth := context.Parameters.GetVectorLength(), maskedSum.BitWidth/8
-	packedCoordinates, packedCheck := maskedSum.splitBytes()
+	vectorLength := context.Parameters.GetVectorLength()
 	for subset := range enumerateSubsets(candidates, threshold) {
 		seeds := reconstructSeeds(shares, subset)
 		removeMasks := func(vector []uint32, offset int) {
@@ -50,17 +52,17 @@ func Unmask(record *Record, maskedSum Vector, shares map[int][]byte) ([]uint32, 
 			kernel.AddMasks(vector, offset, seeds[int(record.seedCounts.added)*seedSize:])
 		}
 		var checkCoordinates [CheckCoordinateCount]uint32
-		kernel.UnpackWords(checkCoordinates[:], packedCheck, wordSize)
+		kernel.UnpackWords(checkCoordinates[:], maskedSum.getCheckBytes(), wordSize)
 		if removeMasks(checkCoordinates[:], vectorLength); checkCoordinates != [CheckCoordinateCount]uint32{} {
 			continue
 		}
 		sum := make([]uint32, vectorLength)
-		rangeLength := max(minRangeLength, (vectorLength/runtime.GOMAXPROCS(0)/kernel.MaskAlignment+1)*kernel.MaskAlignment)
+		rangeLength := max(minRangeLength, (vectorLength/runtime.GOMAXPROCS(0)/rangeAlignment+1)*rangeAlignment)
 		var workers sync.WaitGroup
 		for offset := 0; offset < vectorLength; offset += rangeLength {
 			workers.Go(func() {
 				end := min(offset+rangeLength, vectorLength)
-				kernel.UnpackWords(sum[offset:end], packedCoordinates[offset*byteWidth:end*byteWidth], byteWidth)
+				maskedSum.unpackBlock(offset, sum[offset:end])
 				removeMasks(sum[offset:end], offset)
 			})
 		}

@@ -2,6 +2,7 @@ package secagg
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
 )
@@ -9,22 +10,32 @@ import (
 const (
 	// WholeBitWidth is the width of a vector that is not rounded. Every receiver accepts it.
 	WholeBitWidth = 32
-	minBitWidth   = 16
-	wordSize      = WholeBitWidth / 8
-	checkSize     = CheckCoordinateCount * wordSize
+	// A width below halfBitWidth is narrow.
+	halfBitWidth = 16
+	halfSize     = halfBitWidth / 8
+	wordSize     = WholeBitWidth / 8
+	checkSize    = CheckCoordinateCount * wordSize
+	// BlockAlignment divides the offset of every block of a Vector.
+	BlockAlignment = kernel.NarrowGroupLength
 	// wideningLength is the number of coordinates that are widened at once, so that they stay in the L1 cache.
-	wideningLength = 2048
+	wideningLength = 8 * BlockAlignment
 )
+
+// bitWidths descends. A vector without a whole group has the same bytes at every width up to 16, and so is parsed as one of 16.
+var bitWidths = []int{WholeBitWidth, 24, halfBitWidth, 15, 14, 13, kernel.MinNarrowBitWidth}
 
 // Vector is a masked vector, or a sum of them, as it is uploaded and stored:
 //
-//	BitWidth/8 bytes each   the high bits of each coordinate of the update; the other bits are zero
-//	4 bytes each            the check coordinates, which must unmask exactly
+//	32 BitWidth bytes each   below 16 bits only: each whole group of 256 coordinates, as [kernel.NarrowGroups] stores it
+//	2, 3 or 4 bytes each     the high bits of each remaining coordinate of the update; the other bits are zero
+//	4 bytes each             the check coordinates, which must unmask exactly
 //
 // All are little-endian. Adding and widening are exact, so a sum does not depend on the order, grouping or widths
 // of its terms. The only rounding is in [Masker.MaskBlock].
 type Vector struct {
-	// BitWidth is 16, 24 or 32.
+	// Length is the number of coordinates, with the check coordinates.
+	Length int
+	// BitWidth is 12 to 16, 24 or 32.
 	BitWidth int
 	Bytes    []byte
 }
@@ -34,20 +45,37 @@ func ParseBitWidth(field string, value uint32) (int, error) {
 	if value == 0 {
 		return WholeBitWidth, nil
 	}
-	if value%8 != 0 || value < minBitWidth || value > WholeBitWidth {
-		return 0, fmt.Errorf("%s is %d, expected 16, 24 or 32", field, value)
+	if !slices.Contains(bitWidths, int(value)) {
+		return 0, fmt.Errorf("%s is %d, expected 12 to 16, 24 or 32", field, value)
 	}
 	return int(value), nil
 }
 
+// computeByteWidth returns the size of a coordinate that is in no narrow group.
+func computeByteWidth(bitWidth int) int { return (bitWidth + 7) / 8 }
+
+// countGrouped returns how many of count coordinates are in narrow groups.
+func countGrouped(count, bitWidth int) int {
+	if bitWidth >= halfBitWidth {
+		return 0
+	}
+	return count - count%kernel.NarrowGroupLength
+}
+
+// computeCoordinatesSize returns the size of the first count coordinates. count is a multiple of BlockAlignment, or all of them.
+func computeCoordinatesSize(count, bitWidth int) int {
+	groupedCount := countGrouped(count, bitWidth)
+	return groupedCount/8*bitWidth + (count-groupedCount)*computeByteWidth(bitWidth)
+}
+
 // ComputeVectorSize returns the length of Vector.Bytes. maskedLength includes the check coordinates.
 func ComputeVectorSize(maskedLength, bitWidth int) int {
-	return (maskedLength-CheckCoordinateCount)*(bitWidth/8) + checkSize
+	return computeCoordinatesSize(maskedLength-CheckCoordinateCount, bitWidth) + checkSize
 }
 
 // FindBitWidth returns the width at which a vector of maskedLength coordinates has sizeBytes.
 func FindBitWidth(sizeBytes, maskedLength int) (bitWidth int, found bool) {
-	for bitWidth := minBitWidth; bitWidth <= WholeBitWidth; bitWidth += 8 {
+	for _, bitWidth := range bitWidths {
 		if sizeBytes == ComputeVectorSize(maskedLength, bitWidth) {
 			return bitWidth, true
 		}
@@ -58,42 +86,66 @@ func FindBitWidth(sizeBytes, maskedLength int) (bitWidth int, found bool) {
 // ParseVector returns the vector of maskedLength coordinates whose Bytes is encoded. The length determines the width.
 func ParseVector(encoded []byte, maskedLength int) (Vector, error) {
 	if bitWidth, found := FindBitWidth(len(encoded), maskedLength); found {
-		return Vector{bitWidth, encoded}, nil
+		return Vector{maskedLength, bitWidth, encoded}, nil
 	}
-	return Vector{}, fmt.Errorf("vector has %d bytes, expected %d coordinates of 2, 3 or 4 bytes and %d of 4 bytes",
+	return Vector{}, fmt.Errorf("vector has %d bytes, expected %d coordinates of 12 to 16, 24 or 32 bits and %d of 32 bits",
 		len(encoded), maskedLength-CheckCoordinateCount, CheckCoordinateCount)
 }
 
 // PackVector returns the vector that has the high bitWidth bits of words, and their last CheckCoordinateCount whole.
 func PackVector(words []uint32, bitWidth int) Vector {
-	vector := Vector{bitWidth, make([]byte, ComputeVectorSize(len(words), bitWidth))}
+	vector := Vector{len(words), bitWidth, make([]byte, ComputeVectorSize(len(words), bitWidth))}
 	vector.PackBlock(0, words)
 	return vector
 }
 
 // PackBlock sets the coordinates from offset on to the high bits of words, and any check coordinates among them to whole words.
+// The block starts at a multiple of BlockAlignment, and ends at one or at the end of the vector.
 func (vector Vector) PackBlock(offset int, words []uint32) {
-	coordinates, check := vector.splitBytes()
-	byteWidth := vector.BitWidth / 8
-	checkStart := len(coordinates) / byteWidth
+	checkStart := vector.getCheckStart()
 	if count := min(len(words), checkStart-offset); count > 0 {
-		kernel.PackWords(coordinates[offset*byteWidth:][:count*byteWidth], words[:count], byteWidth)
+		groups, rest := vector.sliceCoordinates(offset, count)
+		groupedCount := countGrouped(count, vector.BitWidth)
+		var buffer [wideningLength * halfSize]byte
+		for part := range slices.Chunk(words[:groupedCount], wideningLength) {
+			wide, size := buffer[:len(part)*halfSize], len(part)/8*vector.BitWidth
+			kernel.PackWords(wide, part, halfSize)
+			kernel.NarrowGroups(groups[:size], wide, vector.BitWidth)
+			groups = groups[size:]
+		}
+		kernel.PackWords(rest, words[groupedCount:count], computeByteWidth(vector.BitWidth))
 		words, offset = words[count:], offset+count
 	}
 	if len(words) > 0 {
-		kernel.PackWords(check[(offset-checkStart)*wordSize:][:len(words)*wordSize], words, wordSize)
+		kernel.PackWords(vector.getCheckBytes()[(offset-checkStart)*wordSize:][:len(words)*wordSize], words, wordSize)
 	}
 }
 
-func (vector Vector) splitBytes() (coordinates, check []byte) {
-	checkStart := max(0, len(vector.Bytes)-checkSize)
-	return vector.Bytes[:checkStart], vector.Bytes[checkStart:]
+// unpackBlock is the inverse of PackBlock for a block without check coordinates.
+func (vector Vector) unpackBlock(offset int, words []uint32) {
+	groups, rest := vector.sliceCoordinates(offset, len(words))
+	groupedCount := countGrouped(len(words), vector.BitWidth)
+	var buffer [wideningLength * halfSize]byte
+	for part := range slices.Chunk(words[:groupedCount], wideningLength) {
+		wide, size := buffer[:len(part)*halfSize], len(part)/8*vector.BitWidth
+		kernel.WidenGroups(wide, groups[:size], vector.BitWidth)
+		kernel.UnpackWords(part, wide, halfSize)
+		groups = groups[size:]
+	}
+	kernel.UnpackWords(words[groupedCount:], rest, computeByteWidth(vector.BitWidth))
 }
 
-// GetLength returns the number of coordinates, with the check coordinates.
-func (vector Vector) GetLength() int {
-	coordinates, check := vector.splitBytes()
-	return len(coordinates)/(vector.BitWidth/8) + len(check)/wordSize
+// sliceCoordinates returns the narrow groups and the other bytes of count coordinates from offset on.
+func (vector Vector) sliceCoordinates(offset, count int) (groups, rest []byte) {
+	block := vector.Bytes[computeCoordinatesSize(offset, vector.BitWidth):computeCoordinatesSize(offset+count, vector.BitWidth)]
+	groupsSize := countGrouped(count, vector.BitWidth) / 8 * vector.BitWidth
+	return block[:groupsSize], block[groupsSize:]
+}
+
+func (vector Vector) getCheckStart() int { return max(0, vector.Length-CheckCoordinateCount) }
+
+func (vector Vector) getCheckBytes() []byte {
+	return vector.Bytes[max(0, len(vector.Bytes)-checkSize):]
 }
 
 // Widen returns the same vector at WholeBitWidth. That is vector itself if it has this width.
@@ -101,7 +153,7 @@ func (vector Vector) Widen() Vector {
 	if vector.BitWidth == WholeBitWidth {
 		return vector
 	}
-	whole := Vector{WholeBitWidth, make([]byte, wordSize*vector.GetLength())}
+	whole := Vector{vector.Length, WholeBitWidth, make([]byte, wordSize*vector.Length)}
 	whole.AddVector(vector)
 	return whole
 }
@@ -111,28 +163,31 @@ func (vector *Vector) AddVector(addend Vector) {
 	if vector.BitWidth != addend.BitWidth {
 		*vector = vector.Widen()
 	}
-	sums, sumCheck := vector.splitBytes()
-	addends, addendCheck := addend.splitBytes()
-	kernel.AddPacked(sumCheck, addendCheck, wordSize)
-	byteWidth := addend.BitWidth / 8
+	kernel.AddPacked(vector.getCheckBytes(), addend.getCheckBytes(), wordSize)
+	count := vector.getCheckStart()
+	sumGroups, sums := vector.sliceCoordinates(0, count)
 	if vector.BitWidth == addend.BitWidth {
-		kernel.AddPacked(sums, addends, byteWidth)
+		addendGroups, addends := addend.sliceCoordinates(0, count)
+		if len(sumGroups) > 0 {
+			kernel.AddNarrow(sumGroups, addendGroups, vector.BitWidth)
+		}
+		kernel.AddPacked(sums, addends, computeByteWidth(vector.BitWidth))
 		return
 	}
 	var buffer [wideningLength]uint32
-	for start, length := 0, len(sums)/wordSize; start < length; start += wideningLength {
-		words := buffer[:min(wideningLength, length-start)]
+	for start := 0; start < count; start += wideningLength {
+		words := buffer[:min(wideningLength, count-start)]
 		widened := kernel.ViewBytes(words)
-		kernel.UnpackWords(words, addends[start*byteWidth:][:len(words)*byteWidth], byteWidth)
+		addend.unpackBlock(start, words)
 		kernel.PackWords(widened, words, wordSize)
 		kernel.AddPacked(sums[start*wordSize:][:len(widened)], widened, wordSize)
 	}
 }
 
 func (vector Vector) checkLength(name string, maskedLength int) error {
-	if len(vector.Bytes) != ComputeVectorSize(maskedLength, vector.BitWidth) {
+	if vector.Length != maskedLength || len(vector.Bytes) != ComputeVectorSize(maskedLength, vector.BitWidth) {
 		return fmt.Errorf("%s has length %d, expected %d: %d bytes at BitWidth %d",
-			name, vector.GetLength(), maskedLength, len(vector.Bytes), vector.BitWidth)
+			name, vector.Length, maskedLength, len(vector.Bytes), vector.BitWidth)
 	}
 	return nil
 }

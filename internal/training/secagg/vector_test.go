@@ -12,8 +12,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/kernel"
 )
 
-var bitWidths = []int{16, 24, WholeBitWidth}
-
 // maskWords returns the upload of plaintext under the mask of seed, before packing, and its rounding errors.
 func maskWords(plaintext []uint32, seed byte, bitWidth int) (masked, roundingErrors []uint32) {
 	masked, roundingErrors = slices.Concat(plaintext, make([]uint32, CheckCoordinateCount)), make([]uint32, len(plaintext))
@@ -24,7 +22,7 @@ func maskWords(plaintext []uint32, seed byte, bitWidth int) (masked, roundingErr
 
 func TestSumOfAnyWidthsIsExact(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		length := rapid.SampledFrom([]int{2, 3, 17, 100, wideningLength, 2*wideningLength + 5}).Draw(t, "length")
+		length := rapid.SampledFrom([]int{2, 3, 17, 100, 254, 256, 700, wideningLength, 2*wideningLength + 5}).Draw(t, "length")
 		widths := rapid.SliceOfN(rapid.SampledFrom(bitWidths), 1, 5).Draw(t, "widths")
 		var sum Vector
 		expected := make([]uint32, length+CheckCoordinateCount)
@@ -41,6 +39,9 @@ func TestSumOfAnyWidthsIsExact(t *testing.T) {
 		if slices.Min(widths) == slices.Max(widths) {
 			expectedWidth = widths[0]
 		}
+		if length < BlockAlignment {
+			expectedWidth = max(expectedWidth, halfBitWidth)
+		}
 		parsed, err := ParseVector(sum.Bytes, len(expected))
 		if err != nil || parsed.BitWidth != expectedWidth || !bytes.Equal(parsed.Widen().Bytes, PackVector(expected, WholeBitWidth).Bytes) {
 			t.Fatalf("sum has BitWidth %d and error %v, expected the sum of the words at %d", parsed.BitWidth, err, expectedWidth)
@@ -54,7 +55,7 @@ func TestRoundedUploadIsFunctionOfWholeUpload(t *testing.T) {
 	for index := range plaintext {
 		plaintext[index] = random.Uint32()
 	}
-	for _, bitWidth := range bitWidths[:2] {
+	for _, bitWidth := range bitWidths[1:] {
 		expected, _ := maskWords(plaintext, 1, WholeBitWidth)
 		kernel.RoundWords(expected[:len(plaintext)], nil, WholeBitWidth-bitWidth)
 		if masked, _ := maskWords(plaintext, 1, bitWidth); !slices.Equal(masked, expected) {
@@ -66,7 +67,7 @@ func TestRoundedUploadIsFunctionOfWholeUpload(t *testing.T) {
 // A constant plaintext is the worst case for a rounding that the masks did not randomize.
 func TestRoundingErrorIsUniformForConstantPlaintext(t *testing.T) {
 	const length = 1 << 21
-	for _, bitWidth := range bitWidths[:2] {
+	for _, bitWidth := range bitWidths[1:] {
 		_, roundingErrors := maskWords(slices.Repeat([]uint32{0x1234_5677}, length), 1, bitWidth)
 		unit, sum := math.Ldexp(1, WholeBitWidth-bitWidth), 0.0
 		for _, value := range roundingErrors {
@@ -80,7 +81,7 @@ func TestRoundingErrorIsUniformForConstantPlaintext(t *testing.T) {
 }
 
 func TestParseBitWidth(t *testing.T) {
-	for value, expected := range map[uint32]int{0: 32, 8: 0, 16: 16, 20: 0, 24: 24, 32: 32, 40: 0} {
+	for value, expected := range map[uint32]int{0: 32, 8: 0, 11: 0, 12: 12, 15: 15, 17: 0, 16: 16, 20: 0, 24: 24, 32: 32, 40: 0} {
 		if bitWidth, err := ParseBitWidth("bit_width", value); bitWidth != expected || (err == nil) != (expected != 0) {
 			t.Errorf("value %d: bitWidth is %d with error %v, expected %d", value, bitWidth, err, expected)
 		}
@@ -89,9 +90,10 @@ func TestParseBitWidth(t *testing.T) {
 
 func FuzzParseVector(f *testing.F) {
 	for _, size := range []int{0, 20, 22, 24, 25} {
-		f.Add(make([]byte, size), uint8(1))
+		f.Add(make([]byte, size), uint16(1))
 	}
-	f.Fuzz(func(t *testing.T, encoded []byte, parameterCount uint8) {
+	f.Add(bytes.Repeat([]byte{1, 2, 3}, 156), uint16(273))
+	f.Fuzz(func(t *testing.T, encoded []byte, parameterCount uint16) {
 		maskedLength := int(parameterCount) + 1 + CheckCoordinateCount
 		vector, err := ParseVector(encoded, maskedLength)
 		if err != nil {
@@ -99,8 +101,8 @@ func FuzzParseVector(f *testing.F) {
 		}
 		words := make([]uint32, maskedLength)
 		kernel.UnpackWords(words, vector.Widen().Bytes, wordSize)
-		if repacked := PackVector(words, vector.BitWidth); vector.GetLength() != maskedLength || !bytes.Equal(repacked.Bytes, encoded) {
-			t.Errorf("%x has length %d and is repacked as %x, expected length %d", encoded, vector.GetLength(), repacked.Bytes, maskedLength)
+		if repacked := PackVector(words, vector.BitWidth); vector.Length != maskedLength || !bytes.Equal(repacked.Bytes, encoded) {
+			t.Errorf("%x has length %d and is repacked as %x, expected length %d", encoded, vector.Length, repacked.Bytes, maskedLength)
 		}
 	})
 }

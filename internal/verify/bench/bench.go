@@ -2,8 +2,8 @@
 //
 // Each subpackage has one job: workload parses the file, population derives patients and schedules
 // from its seed, generator drives the cluster, tap watches the trustees, fault injects the faults, soak
-// samples resources, history holds the observations, checker judges them, and report computes the
-// figures. cmd/pomona imports none of them.
+// samples resources, history holds the observations, checker judges them, report computes the
+// figures, and breakdown shows where the time went. cmd/pomona imports none of them.
 package bench
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/breakdown"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/fault"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
@@ -41,11 +42,15 @@ type Options struct {
 	ArchiveLocations []string
 	// WindowRecords, unless it is zero, replaces the window of history on the nodes, with minWindowAgeS.
 	WindowRecords int64
+	// SameBootDirectory, if set, is a directory on tmpfs in which the ledger nodes keep boot records.
+	SameBootDirectory string
 	// IsSoak records memory and disk use over time, which the report then requires to be flat.
 	IsSoak bool
 	// HasRollingRestart restarts every process in turn, from a fifth of the duration on. The
 	// topology's standby nodes are added at that time too.
 	HasRollingRestart bool
+	// FinalGroupCount, unless it is zero, is the count to which the decision groups are raised after the other operations.
+	FinalGroupCount int
 	// Upgrade starts the cluster with an earlier release, and runs its steps from that time on too.
 	Upgrade upgrade.Plan
 	// LedgerCPUs, if set, are the only CPUs of all ledger nodes.
@@ -81,6 +86,11 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 	}
 	injector := fault.NewInjector(definition, options.Logger)
 	defer injector.Close()
+	if options.SameBootDirectory != "" {
+		if err := injector.KeepBootRecords(options.SameBootDirectory); err != nil {
+			return nil, err
+		}
+	}
 	var meter ledgerMeter
 	defer meter.releaseAddresses()
 	clusterOptions := localcluster.Options{
@@ -173,6 +183,9 @@ func measureWorkload(
 	_ = transport.Sleep(ctx, time.Until(load.GetStartTime())) // RunWorkload returns ctx's error.
 	before := readUsage(cluster, load, injector)
 	finishCounting := meter.startCounting(ctx)
+	finishMeasuring := breakdown.StartMeasuring(ctx, load.GetStartTime(), options.Workload, func() []history.Machine {
+		return []history.Machine{breakdown.ReadMachine(ctx, "local", breakdown.ListTargets(cluster, meter.metricsAddresses))}
+	})
 	operated := make(chan error, 1)
 	var oldAggregatorEndTime time.Duration // set before the send to operated
 	go func() {
@@ -190,7 +203,7 @@ func measureWorkload(
 	}
 	err := <-finished
 	faultErr := errors.Join(injector.Finish(), <-operated, competingErr)
-	ledgerCounts := finishCounting()
+	ledgerCounts, machines := finishCounting(), finishMeasuring()
 	if err != nil {
 		return nil, err
 	}
@@ -208,6 +221,6 @@ func measureWorkload(
 		record.Soak = &history.Soak{Samples: samples, ReplicaCount: cluster.Topology.ReplicaCount}
 	}
 	after.recordDifference(before, &record.Usage)
-	record.Usage.LedgerCounts = ledgerCounts
+	record.Usage.LedgerCounts, record.Usage.Machines = ledgerCounts, machines
 	return record, nil
 }

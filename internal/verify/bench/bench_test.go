@@ -9,6 +9,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/breakdown"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
@@ -73,6 +74,7 @@ func testSafeHistory(t *testing.T, topology localcluster.Topology) {
 		}
 		attempts := record.Models[0].Attempts
 		if index := slices.IndexFunc(attempts, func(attempt history.Attempt) bool { return attempt.IsCharged() }); index >= 0 {
+			requireCompleteBreakdown(t, definition, record)
 			// The clean result must depend on what was recorded.
 			attempts[index].Sum[0]++
 			if len(checker.Check(definition, record).Violations) == 0 {
@@ -84,6 +86,17 @@ func testSafeHistory(t *testing.T, topology localcluster.Topology) {
 		definition.ModelGroups[0].Period *= 2
 	}
 	t.Error("no run released a round")
+}
+
+func requireCompleteBreakdown(t *testing.T, definition *workload.Workload, record *history.History) {
+	var text strings.Builder
+	built := breakdown.Build(definition, record, breakdown.ListTimelines(record, population.ListModels(definition)))
+	testutil.RequireNoError(t, built.WriteMarkdown(&text))
+	for _, expected := range []string{"| Clients: uploaded |", "| unmask |", "| ledger |", "| generator |", "| ledger GetModel |"} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("the breakdown is\n%s\nexpected a row with %q", &text, expected)
+		}
+	}
 }
 
 func TestRunReplaysTransactionsInFlightAtFault(t *testing.T) {

@@ -2,27 +2,28 @@ package bench
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/loopback"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/breakdown"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 )
 
-// scrapeInterval bounds the work that is not counted when a node is killed. It is also a scrape's timeout.
+// scrapeInterval bounds the work that is not counted when a node is killed.
 const scrapeInterval = 5 * time.Second
 
 // ledgerMeter counts the ledger's messages, syncs and log entries, from the metrics of its nodes.
 type ledgerMeter struct {
 	nodes []*meteredNode
+	// metricsAddresses has the ledger nodes and the aggregators, by process name.
+	metricsAddresses map[string]string
+	addressReleases  []func()
 
 	mutex sync.Mutex // guards the fields below
 	// totals is since each node's first start.
@@ -34,31 +35,34 @@ type ledgerMeter struct {
 type meteredNode struct {
 	process        *localcluster.Process
 	metricsAddress string
-	releaseAddress func()
 	// latestCounts is the latest scrape, of the process with latestPID. A restart resets the node's counters.
 	latestCounts history.LedgerCounts
 	latestPID    int
 }
 
-// addMetricsAddresses adds a metrics address to what configure returns for a ledger node.
+// addMetricsAddresses adds a metrics address to what configure returns for a ledger node or an aggregator.
 func (meter *ledgerMeter) addMetricsAddresses(configure configureFunc) configureFunc {
+	meter.metricsAddresses = map[string]string{}
 	return func(process *localcluster.Process) localcluster.ProcessOptions {
 		options := configure(process)
-		if process.Principal.Role != identity.RoleLedger {
+		if process.Principal.Role != identity.RoleLedger && process.Principal.Role != identity.RoleAggregator {
 			return options
 		}
 		// Without a free port the node's own address cannot be reserved either, which localcluster.Open reports.
 		if address, release, err := loopback.ReserveAddress(); err == nil {
-			options.MetricsAddress = address
-			meter.nodes = append(meter.nodes, &meteredNode{process: process, metricsAddress: address, releaseAddress: release})
+			options.MetricsAddress, meter.metricsAddresses[process.Name] = address, address
+			meter.addressReleases = append(meter.addressReleases, release)
+			if process.Principal.Role == identity.RoleLedger {
+				meter.nodes = append(meter.nodes, &meteredNode{process: process, metricsAddress: address})
+			}
 		}
 		return options
 	}
 }
 
 func (meter *ledgerMeter) releaseAddresses() {
-	for _, node := range meter.nodes {
-		node.releaseAddress()
+	for _, release := range meter.addressReleases {
+		release()
 	}
 }
 
@@ -91,7 +95,7 @@ func (meter *ledgerMeter) scrapeNodes(ctx context.Context) history.LedgerCounts 
 	for _, node := range meter.nodes {
 		scrapes.Go(func() {
 			pid, _ := node.process.GetPID()
-			families, err := scrapeMetrics(ctx, node.metricsAddress)
+			families, err := breakdown.ScrapeMetrics(ctx, node.metricsAddress)
 			if laterPID, _ := node.process.GetPID(); err == nil && laterPID == pid {
 				meter.addScrape(node, pid, families)
 			}
@@ -128,21 +132,4 @@ func (meter *ledgerMeter) addScrape(node *meteredNode, pid int, families map[str
 			}
 		}
 	}
-}
-
-func scrapeMetrics(ctx context.Context, address string) (map[string]*dto.MetricFamily, error) {
-	ctx, cancel := context.WithTimeout(ctx, scrapeInterval)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
-	if err != nil {
-		return nil, err
-	}
-	// The zero transport ignores the environment's proxy.
-	response, err := (&http.Transport{DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	return parser.TextToMetricFamilies(response.Body)
 }

@@ -30,6 +30,9 @@ func runOperations(ctx context.Context, options Options, cluster *localcluster.C
 		{"upgrade", len(options.Upgrade.Steps) > 0, func(ctx context.Context) error {
 			return options.Upgrade.Run(ctx, cluster, options.BinaryPath, options.Logger)
 		}},
+		{"add decision groups", options.FinalGroupCount > 0, func(ctx context.Context) error {
+			return cluster.AddDecisionGroups(ctx, options.FinalGroupCount)
+		}},
 	} {
 		if !operation.isPlanned {
 			continue

@@ -113,6 +113,11 @@ func (load *load) readStudy(ctx context.Context, source *site, trained *study) (
 	} else if !slices.ContainsFunc(models.Models, func(model *pomonav1.ModelVersion) bool { return model.Version == described.Study.LatestVersion }) {
 		load.reportViolation("study %s lists {%v}, expected its latest version %d", trained.name, models, described.Study.LatestVersion)
 	}
+	for _, version := range trained.pinnedVersions {
+		if !slices.ContainsFunc(models.Models, func(model *pomonav1.ModelVersion) bool { return model.Version == version && model.Pinned }) {
+			load.reportViolation("study %s lists {%v}, expected its pinned version %d", trained.name, models, version)
+		}
+	}
 	for _, model := range models.Models {
 		if err := load.downloadModel(ctx, source, trained, &model.Version); client.IsRetryable(err) {
 			return nil, nil, err
@@ -141,16 +146,36 @@ type comparison struct {
 // compareStates checks the restored ledger against the record and the lost one. No client may run.
 func (load *load) compareStates(lost, restored *ledgerState, cutTime time.Time, summary *summary) {
 	compared := &comparison{load, lost, restored, cutTime, map[*patient]uint64{}, map[*patient]uint64{}}
-	summary.addTail(compared.checkTransactions())
+	transactions := load.transactions
+	load.transactions = nil
+	summary.addTail(compared.checkTransactions(transactions))
 	compared.checkStudies()
 	compared.checkConsent()
 	compared.checkSpend()
-	load.transactions = nil
+}
+
+// retryKey repeats the reservation of a transaction that the restored ledger has no record of, and releases it. It reports
+// whether the key has opened a new transaction.
+func (compared *comparison) retryKey(lost *transaction) (isReopened bool) {
+	ctx, cancel := context.WithTimeout(compared.t.Context(), stepTimeout)
+	defer cancel()
+	retry := &transaction{key: lost.key, kind: lost.kind, named: lost.named, timeout: lost.timeout}
+	switch err := compared.sendReservation(ctx, retry); {
+	case err == nil:
+		compared.releaseBudget(ctx, retry)
+		compared.counts["keys without a record that opened again"]++
+		return true
+	case client.GetErrorReason(err) == pomonav1.ErrorReason_ERROR_REASON_STALE && strings.Contains(err.Error(), "a restore lost its outcome"):
+		// The next moment must not take its hold for an open one.
+		compared.transactions = compared.transactions[:len(compared.transactions)-1]
+		compared.counts["keys without a record that were refused"]++
+	}
+	return false
 }
 
 // checkTransactions returns the age of the oldest acknowledged end that the restored ledger lacks.
-func (compared *comparison) checkTransactions() (tailDuration time.Duration) {
-	for _, opened := range compared.transactions {
+func (compared *comparison) checkTransactions(transactions []*transaction) (tailDuration time.Duration) {
+	for _, opened := range transactions {
 		lost, restored := compared.lost.transactions[opened], compared.restored.transactions[opened]
 		isAcknowledged := !opened.endTime.IsZero()
 		switch {
@@ -173,6 +198,10 @@ func (compared *comparison) checkTransactions() (tailDuration time.Duration) {
 		if isAcknowledged {
 			unitsByPerson, tailDuration = compared.tailUnits, max(tailDuration, compared.cutTime.Sub(opened.endTime))
 			compared.counts["transactions that ended in the tail"]++
+		}
+		if restored == nil && compared.retryKey(opened) {
+			// A key that can be charged again must have no charge from the restore.
+			continue
 		}
 		for _, named := range opened.named {
 			// A hold that the lost ledger has charged is true spend, and no excess.

@@ -109,13 +109,18 @@ func (load *load) startClients(random *rand.Rand) (stop func()) {
 
 // reserveBudget returns false if the reservation has no answer.
 func (load *load) reserveBudget(ctx context.Context, kind *transactionKind, named []*patient, timeout time.Duration) (*transaction, bool) {
-	opened := &transaction{key: fmt.Sprint(kind.name, "-", load.makeID()), kind: kind, named: named}
+	opened := &transaction{key: fmt.Sprint(kind.name, "-", load.makeID()), kind: kind, named: named, timeout: timeout}
+	return opened, load.sendReservation(ctx, opened) == nil
+}
+
+func (load *load) sendReservation(ctx context.Context, opened *transaction) error {
+	kind, named := opened.kind, opened.named
 	load.update(func() { load.transactions = append(load.transactions, opened) })
 	response, err := load.site.hospital.ReserveBudget(ctx, &pomonav1.ReserveBudgetRequest{
-		Key: opened.key, Patients: client.SelectTokens(listTokens(named)), Mechanism: kind.mechanism, Timeout: durationpb.New(timeout),
+		Key: opened.key, Patients: client.SelectTokens(listTokens(named)), Mechanism: kind.mechanism, Timeout: durationpb.New(opened.timeout),
 	})
 	if err != nil {
-		return opened, false
+		return err
 	}
 	load.update(func() {
 		kind.costUnits, opened.hasUnavailableShard = response.Transaction.CostUnits[0], len(response.UnavailableShards) > 0
@@ -125,7 +130,7 @@ func (load *load) reserveBudget(ctx context.Context, kind *transactionKind, name
 			}
 		}
 	})
-	return opened, true
+	return nil
 }
 
 func (load *load) releaseBudget(ctx context.Context, opened *transaction) {

@@ -63,6 +63,7 @@ type transaction struct {
 	key      string
 	kind     *transactionKind
 	named    []*patient
+	timeout  time.Duration
 	admitted []*patient
 	// uncharged is set when the commit is sent, and endTime when the commit or the release is acknowledged.
 	uncharged                        []*patient
@@ -79,6 +80,8 @@ type study struct {
 	// isPermanent is set for a study that nobody stops.
 	isPermanent     bool
 	hashesByVersion map[uint64]string
+	// pinnedVersions have an acknowledged pin.
+	pinnedVersions []uint64
 }
 
 func (record *record) update(change func()) {

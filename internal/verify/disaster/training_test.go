@@ -61,18 +61,36 @@ func (load *load) createStudy(ctx context.Context, random *rand.Rand, period tim
 	}, func() { created.approval, created.isCreated = approval, true })
 }
 
-// runShortStudy creates a study, trains it briefly and stops it.
+// runShortStudy creates a study, trains it briefly, pins its latest version and stops it.
 func (load *load) runShortStudy(ctx context.Context, random *rand.Rand) {
 	created, isAcknowledged := load.createStudy(ctx, random, 0)
 	if isAcknowledged {
 		defer load.startTraining(created)()
 		sleep(ctx, drawDuration(random, 800*time.Millisecond))
+		// A permanent study has a version even if the machine is too slow for the short one.
+		permanent := load.listPermanentStudies()
+		load.pinLatestVersion(ctx, permanent[load.makeID()%uint64(len(permanent))])
+		load.pinLatestVersion(ctx, created)
 	}
 	request := &pomonav1.SetStudyStateRequest{Study: created.name, State: pomonav1.StudyState_STUDY_STATE_STOPPED}
 	load.repeatCall(ctx, "stops", func(ctx context.Context) error {
 		_, err := load.site.operator.SetStudyState(ctx, request)
 		return err
 	}, func() { created.isStopped = true })
+}
+
+// pinLatestVersion records the pin only if it is acknowledged.
+func (load *load) pinLatestVersion(ctx context.Context, trained *study) {
+	described, err := load.site.operator.GetStudy(ctx, &pomonav1.GetStudyRequest{Study: trained.name})
+	if err != nil || described.Study.LatestVersion == 0 {
+		return
+	}
+	request := &pomonav1.PinModelRequest{Study: trained.name, Version: described.Study.LatestVersion, Pinned: true}
+	if _, err := load.site.operator.PinModel(ctx, request); err == nil {
+		load.update(func() {
+			trained.pinnedVersions, load.counts["pins"] = append(trained.pinnedVersions, request.Version), load.counts["pins"]+1
+		})
+	}
 }
 
 // openAgents returns one agent for each hospital.

@@ -120,7 +120,7 @@ func TestOnlyTheCommandLineImportsTheFrozenRestore(t *testing.T) {
 	const frozenPath = modulePrefix + "internal/backup/frozen"
 	for line := range strings.Lines(listImports(t)) {
 		if importer, imports, _ := strings.Cut(line, " "); strings.Contains(imports, frozenPath) &&
-			importer != frozenPath && importer != modulePrefix+"internal/cli" {
+			importer != frozenPath && importer != modulePrefix+"internal/cli/operator" {
 			t.Errorf("%s imports %s", importer, frozenPath)
 		}
 	}

@@ -140,7 +140,7 @@ func checkCalls(t *testing.T, cluster *localcluster.Cluster) {
 		{operator, "CreatePolicy", encodeMessage(&pomonav1.CreatePolicyRequest{Name: strings.Repeat("p", 1<<20), Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8}), "name"},
 		{operator, "CreatePolicy", encodeMessage(&pomonav1.CreatePolicyRequest{Name: "high", Allowance: &pomonav1.CreatePolicyRequest_Epsilon{Epsilon: 8}, Delta: 1e-8, Order: 1025}), "1024"},
 		{operator, "PublishManifest", encodeMessage(&pomonav1.PublishManifestRequest{Manifest: make([]byte, identity.MaxManifestBytes+1)}), "16777216"},
-		{operator, "CreateStudy", encodeStudy(func(s *spec) { s.Tensors[0].Shape = []uint64{1<<23 + 1} }), "8388608"},
+		{operator, "CreateStudy", encodeStudy(func(s *spec) { s.Tensors[0].Shape = []uint64{1<<25 + 1} }), "33554432"},
 		{operator, "CreateStudy", encodeStudy(func(s *spec) { s.Tensors[0].Shape = slices.Repeat([]uint64{1}, 9) }), "at most 8"},
 		{operator, "CreateStudy", encodeStudy(func(s *spec) { s.Tensors = makeTensors(4097, 4) }), "4096"},
 		{operator, "CreateStudy", encodeStudy(func(s *spec) { s.Tensors = makeTensors(1, 257) }), "256"},

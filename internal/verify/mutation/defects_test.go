@@ -34,6 +34,8 @@ var (
 )
 
 var defects = []defect{
+	{"delegated_key_opened", "ledger/state/decision/open.go", []string{", group.checkKeyOwner(command.Id)", ""}, []check{growthSimulation}},
+	{"stored_key_delegated", "ledger/state/decision/delegation.go", []string{"; found ||", "; found && false ||"}, []check{growthSimulation}},
 	{"reveal_before_commit", "ledger/state/decision/round.go", []string{
 		"round := study.CommittedRound\n",
 		"round := study.CommittedRound\nif group.findUndecidedAttempt(study) != nil { round = &statev1.RoundCommit{} }\n",
@@ -89,7 +91,7 @@ var defects = []defect{
 	}, ledgerChecks},
 	{"missing_fsync", "replication/raftlog/segment.go", []string{"segment.file.Sync()", "nil"}, ledgerChecks},
 	{"commit_before_value_is_durable", "replication/valuestore/valuestore.go", []string{"store.file.Sync()", "nil"}, ledgerChecks},
-	{"value_collected_while_read", "replication/storage/pins.go", []string{"count > 0 {", "count < 0 {"}, ledgerChecks},
+	{"value_collected_while_read", "replication/storage/pins.go", []string{"count > 0 {", "count < 0 {"}, []check{pinTests}},
 	{"value_collected_with_its_entry", "replication/valuestore/allocator.go", []string{
 		"case 1:", "default:",
 	}, ledgerChecks},
@@ -103,7 +105,7 @@ var defects = []defect{
 		ledgerChecks,
 	},
 	{"patient_in_two_updates", "training/aggregator/assign.go", []string{
-		"namedBits&^sharedBits", "namedBits",
+		"&^(deniedBits|sharedBits)", "&^deniedBits",
 	}, []check{benchmarkRun}},
 	{"upload_added_twice", "training/secagg/round.go", []string{
 		"if acceptedIndexes != nil {",
@@ -194,6 +196,7 @@ var defects = []defect{
 	},
 	{"absent_voter_acknowledges", absencePath, []string{"case raftpb.MsgAppResp, ", "case "}, outageChecks},
 	{"absent_voter_votes", absencePath, []string{", raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:", ":"}, outageChecks},
+	// isConfirmedByQuorum also excludes an absent voter, so only Raft's quorum check shows this defect.
 	{"absent_voter_confirms_reads", absencePath, []string{" raftpb.MsgHeartbeatResp,", ""}, scriptedChecks},
 	{"absent_voter_accepts_handover", absencePath, []string{"return replica.isAbsent(replica.nodeID)", "return false"}, scriptedChecks},
 	{"absent_voter_campaigns", "replication/replica/election.go", []string{" && !replica.isAbsent(replica.nodeID)", ""}, outageChecks},
@@ -220,6 +223,10 @@ var defects = []defect{
 	{"boot_record_saved_only_at_start", "replication/replica/raftnode.go", []string{
 		"replica.saveBootRecord(term, last)", "_, _ = term, last",
 	}, outageChecks},
+	{"notice_outlasts_absent_witness", "replication/replica/witness.go",
+		[]string{"return slices.Contains(stop.notice.Witnesses, nodeID)", "return false"}, scriptedChecks},
+	{"witness_with_uncommitted_absence", "replication/replica/witness.go",
+		[]string{"mergeNodeIDs(membership.Absent, absentIDs)", "mergeNodeIDs(membership.Absent, absentIDs[:0])"}, scriptedChecks},
 	{"boot_record_with_stop_notice", "replication/replica/witness.go", []string{" || replica.bootStore != nil", ""}, scriptedChecks},
 	{"removal_not_confirmed", "replication/replica/membership.go", []string{
 		"\treplica.proposals.add(proposal{kind: proposalEmpty",
@@ -249,7 +256,7 @@ var defects = []defect{
 	{"restore_omits_share", "backup/replay/restore.go", []string{"UnarchivedBillionths: state.plan.UnarchivedBillionths", "UnarchivedBillionths: 0"}, archiveChecks},
 	{"restore_doubles_share", "backup/prepare.go", []string{"coverage.UnarchivedBillionths", "2 * coverage.UnarchivedBillionths"}, disasterChecks},
 	{"restore_releases_open_holds", "ledger/state/budget/restorecommand.go", []string{", CostUnits: held.record.CostUnits}", "}"}, archiveChecks},
-	{"restore_ignores_earlier_snapshot", "backup/replay/replay.go", []string{"replayed.earlierRecovery = earlier.recovery", "_ = earlier.recovery"}, archiveChecks},
+	{"restore_ignores_earlier_snapshot", "backup/replay/replay.go", []string{"replayed.earlierRecovery = earlier.recovery", "_ = earlier.recovery"}, []check{replayTests}},
 	{"restore_reuses_version", "ledger/state/decision/restore.go", []string{"if undecided != nil {", "if false {"}, archiveChecks},
 	{"restore_leaves_sequence_behind_shards", "backup/replay/restore.go", []string{
 		"state.firstSequences[index] = slices.Compact(command.ChargingStudies), command.FirstSequence", "state.firstSequences[index] = slices.Compact(command.ChargingStudies), command.FirstSequence+1",

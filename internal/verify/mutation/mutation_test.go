@@ -49,11 +49,14 @@ var (
 		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
 	archiveSimulation = newTestCheck(
 		"the archive simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestArchive", "-seeds=99")
-	gateTests    = newTestCheck("a gate test", "../../archive", `--- FAIL: \w+`, "-test.run=Gate")
-	replicaTests = newTestCheck("a replica test", "../../replication/replica", `--- FAIL: \w+`, "-test.run=^Test", "-test.failfast")
-	shardTests   = newTestCheck("a shard test", "../../ledger/state/budget", `--- FAIL: \w+`, "-test.run=^TestLaterCommands")
-	trusteeTests = newTestCheck("a trustee test", "../../training/trustee", `--- FAIL: \w+`, "-test.run=^TestTrusteeReveals")
-	benchmarkRun = check{
+	growthSimulation = newTestCheck("the growth simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestAddedGroups", "-seeds=99")
+	gateTests        = newTestCheck("a gate test", "../../archive", `--- FAIL: \w+`, "-test.run=Gate")
+	replicaTests     = newTestCheck("a replica test", "../../replication/replica", `--- FAIL: \w+`, "-test.run=^Test", "-test.failfast")
+	pinTests         = newTestCheck("a pin test", "../../replication/storage", `--- FAIL: \w+`, "-test.run=^TestScanPins")
+	replayTests      = newTestCheck("a replay test", "../../backup/replay", `--- FAIL: \w+`, "-test.run=^TestDecision")
+	shardTests       = newTestCheck("a shard test", "../../ledger/state/budget", `--- FAIL: \w+`, "-test.run=^TestLaterCommands")
+	trusteeTests     = newTestCheck("a trustee test", "../../training/trustee", `--- FAIL: \w+`, "-test.run=^TestTrusteeReveals")
+	benchmarkRun     = check{
 		"pomona-bench run", [][]string{{"build", "../../../cmd/pomona-bench"}, {"build", "../../../cmd/pomona"}},
 		[]string{"run", "testdata/workload.json"}, regexp.MustCompile(`check [1-7]: .*`),
 	}
@@ -140,7 +143,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 		t.Parallel()
 		for _, check := range []check{
 			benchmarkRun, reconciliation, trusteeTests, replicaTests, replicationSimulation, ledgerSimulation, mergeSimulation,
-			archiveSimulation, outageSimulation, gateTests, disasterTest,
+			archiveSimulation, outageSimulation, gateTests, pinTests, replayTests, disasterTest,
 		} {
 			if violation := check.findViolation(t, ""); violation != "" {
 				t.Errorf("%s fails without a defect: %s", check.name, violation)

@@ -165,11 +165,12 @@ func (simulated *simulatedArchiver) countSnapshot(group *archivedGroup, led *lea
 
 func (simulated *simulatedArchiver) writeModels(decisions *decision.Group, working archive.Archive) {
 	for _, latest := range decisions.ListLatestModels() {
-		model, err := decision.ReadLatestModel(latest.Study, func(read func(*decision.Group)) error {
+		parts := working.NewModelWriter(false)
+		simulated.Fail(decision.ReadModel(latest.Study, nil, func(read func(*decision.Group)) error {
 			read(decisions)
 			return nil
-		})
-		simulated.Fail(err)
-		simulated.Fail(working.WriteModel(context.Background(), model))
+		}, func(part *statev1.ArchivedModel, isLast bool) error {
+			return parts.WritePart(context.Background(), part, isLast)
+		}))
 	}
 }

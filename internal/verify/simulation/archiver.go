@@ -57,7 +57,7 @@ func (node *node) startArchiver() {
 	for index, id := range started.archive.GroupIDs {
 		added := &archivedGroup{index: uint32(index), id: id}
 		if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_DECISION {
-			added.gate.ShareDivisor = uint64(started.archive.Layout.DecisionGroupCount)
+			added.gate.ShareDivisor = uint64(started.archive.Layout.GetFirstGroupCount())
 		}
 		started.groups = append(started.groups, added)
 	}
@@ -110,7 +110,11 @@ func (simulated *simulatedArchiver) deliverResult(groupID uint32, command []byte
 	}
 	group, awaitedIndex := simulated.groups[groupID], outcome.Index
 	barrierIndex := simulated.getBarrierIndex(group)
-	switch archiver.FindRule(group.id, command, false) {
+	rule := archiver.FindRule(group.id, command, false)
+	if rule == archiver.RuleCountAdmission {
+		group.gate.ShareDivisor = max(group.gate.ShareDivisor, archiver.ReadShareDivisor(outcome.Result))
+	}
+	switch rule {
 	case archiver.RuleNoWait:
 		awaitedIndex = 0
 	case archiver.RuleCountHold, archiver.RuleCountAdmission:

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -283,6 +284,19 @@ func (simulated *simulatedReplica) GetRoundTrip(nodeID uint64) time.Duration {
 		return peer.getSilence()
 	}
 	return maxMessageDelay + node.getSlowDelay() + peer.getSlowDelay()
+}
+
+func (simulated *simulatedReplica) IsNodeCatchingUp(nodeID uint64) bool {
+	simulation := simulated.node.simulation
+	return slices.ContainsFunc(simulation.groups, func(group *group) bool {
+		other := simulation.getNode(nodeID).getReplica(group.id)
+		return other != nil && other.core.IsCatchingUp()
+	})
+}
+
+// GetStealPercent gives a slow node enough steal time to rank last.
+func (simulated *simulatedReplica) GetStealPercent(nodeID uint64) int {
+	return 50 * simulated.GetSpreadLevel(nodeID)
 }
 
 // GetSpreadLevel makes a slow node ask for the second ranking.

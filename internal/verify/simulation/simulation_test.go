@@ -194,6 +194,18 @@ func TestReplicationEndsStallsAndLosesNothing(t *testing.T) {
 	}, "stall/resumed stall/waited fault/old_disk fault/empty_disk recovery/present_voters recovery/boot_record")
 }
 
+// The stop comes before, during or after the record of the other node's absence.
+func TestReplicationResumesAfterACleanStopWhileANodeIsDown(t *testing.T) {
+	checkSeeds(t, func(seed uint64) simulation.Config {
+		random := rand.New(rand.NewPCG(seed, 1))
+		config, stall := makeConfig(seed), simulation.Stall{VoterCount: 3, DownCount: 1, RestartCount: 1, IsClean: true, MustResume: true}
+		stall.Delay = 400*time.Millisecond + time.Duration(random.Int64N(int64(600*time.Millisecond)))
+		config.Stall, config.FaultDuration = &stall, stall.GetDuration()
+		config.Workload = &keyValueWorkload{probeTime: stall.GetResumeDeadline() - time.Second}
+		return config
+	}, "stall/resumed recovery/present_voters recovery/witnessed")
+}
+
 func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeConfig, replicationCounters+`
 		aborted/superseded_false aborted/superseded_true admit/partial
@@ -265,4 +277,8 @@ func TestCheckerDetectsStateMachineThatDoesNotFlush(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "in the reference") {
 		t.Errorf("error is %v, expected a difference from the reference", err)
 	}
+}
+
+func TestAddedGroupsOwnEachKeyOnce(t *testing.T) {
+	checkSeeds(t, ledgerworkload.MakeGrowthConfig, "growth/opening_delegated growth/key_kept client_fault/stale_layout restore/done")
 }

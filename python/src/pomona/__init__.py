@@ -1,14 +1,19 @@
-"""Take part in a Pomona study through the hospital's agent.
+"""Run a Pomona study as a researcher, or take part in one through the hospital's agent.
 
-`pomona.torch.train_study` is the usual entry point. `open_study` is the loop for any other framework.
+A researcher starts with `Client`, and tries a study with `pomona.torch.simulate`. A hospital's program calls
+`pomona.torch.train_study`, or `open_study` with any other framework.
 """
 
+from pomona._client import Client
+from pomona._command import CommandError
 from pomona._connection import AgentError, AgentUnavailableError, NotApprovedError
 from pomona._study import Patient, Round, Study, StudyResult, open_study
 
 __all__ = [
     "AgentError",
     "AgentUnavailableError",
+    "Client",
+    "CommandError",
     "NotApprovedError",
     "Patient",
     "Round",

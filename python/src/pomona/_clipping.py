@@ -10,7 +10,8 @@ u = 2^-53, n <= 2^21 patients and at most 2^23 parameters, two sums that differ 
     + 2 n^2 u C             the error of adding the batches: below 0.001 C
 
 which is below C. The second term needs each squared norm to have a relative error of at most 2^24 u. For a gradient
-that is formed in float32, that follows from the parameter count.
+that is formed in float32, that follows from the parameter count. With up to 2^25 parameters the error may be twice
+that, so n is then at most 2^20.
 
 The rounding errors of a FactoredGradient are instead relative to S, the sum of its rows' norms, and rows can cancel.
 With w features and r rows, the error of its squared norm is at most (w + 2 r) u S^2. So its norm counts as at least
@@ -27,7 +28,8 @@ import torch
 CLIP_FRACTION = 0.99
 
 # The limits that the bound assumes.
-MAX_PATIENT_COUNT = 1 << 21
+_MAX_PATIENT_COUNT = 1 << 21
+_MAX_SMALL_PARAMETER_COUNT = 1 << 23
 MAX_PRODUCT_ROW_COUNT = 1 << 15
 _MAX_NORM_ERROR_FACTOR = 1 << 24
 _MAX_CANCELLATION_RATIO = 1 << 7
@@ -74,6 +76,11 @@ class SparseGradient(NamedTuple):
 
 # One parameter's gradient for each slot of a batch. A slot holds one patient. None is zero.
 Gradient = torch.Tensor | FactoredGradient | DeferredGradient | SparseGradient | None
+
+
+def get_max_patient_count(parameter_count: int) -> int:
+    """Return the most patients for whom the bound holds."""
+    return _MAX_PATIENT_COUNT if parameter_count <= _MAX_SMALL_PARAMETER_COUNT else _MAX_PATIENT_COUNT // 2
 
 
 def get_max_factored_row_count(width: int) -> int:
@@ -188,7 +195,7 @@ class _SparseTerm:
 
 
 class ClippedSum:
-    """The sum of at most MAX_PATIENT_COUNT clipped gradients. One that is not finite counts as zero.
+    """The sum of at most get_max_patient_count clipped gradients. One that is not finite counts as zero.
 
     A patient who is not sampled is multiplied by zero instead of skipped, so that the time does not reveal the sample.
     """

@@ -15,7 +15,7 @@ import torch
 from numpy.typing import NDArray
 
 from pomona import _preflight
-from pomona._clipping import MAX_PATIENT_COUNT
+from pomona._clipping import get_max_patient_count
 from pomona._isolation import PatientFunction, PatientRunner
 from pomona._metrics import collect_metrics
 from pomona._patients import Indexes, Layout, PatientList, PatientTable, find_layout
@@ -86,11 +86,12 @@ class Engine:
 
     def __init__(self, trainer: Trainer, clip_norm: float) -> None:
         """Check the model and the functions on the fictitious patients, and raise ValueError if they are refused."""
-        for cohort in trainer.cohorts.values():
-            if len(cohort.patients) > MAX_PATIENT_COUNT:
-                raise ValueError(f"there are {len(cohort.patients)} patients, expected at most {MAX_PATIENT_COUNT}")
         with fork_lock:
             parameters, frozen = split_tensors(trainer.model)
+            max_count = get_max_patient_count(sum(tensor.numel() for tensor in parameters.values()))
+            for cohort in trainer.cohorts.values():
+                if len(cohort.patients) > max_count:
+                    raise ValueError(f"there are {len(cohort.patients)} patients, expected at most {max_count}")
             for name, tensor in (parameters | frozen).items():
                 if not tensor.is_cpu:
                     raise ValueError(f"{name!r} is on device {tensor.device}, expected the CPU: call model.cpu()")
@@ -109,6 +110,11 @@ class Engine:
 
     def close(self) -> None:
         self._pool.close()
+
+    def stop_workers(self) -> None:
+        """Free the workers' memory until the next round, which then forks new ones."""
+        for worker in list(self._pool.workers):
+            self._pool.stop_worker(worker)
 
     def run_round(
         self,

@@ -14,6 +14,7 @@ from torch.utils._pytree import tree_leaves
 from pomona._allowlist import VectorizationError
 from pomona._clipping import MAX_PRODUCT_ROW_COUNT, FactoredGradient
 from pomona._isolation import PatientRunner
+from pomona._processes import call_in_fork
 from pomona._tracing import CallTracer, Program
 from pomona._vectorized import MIN_SLOT_COUNT, run_batch
 
@@ -86,7 +87,15 @@ class BatchPlanner:
     def _select_invariant_sizes(
         self, program: Program, is_training: bool, leaves: list[torch.Tensor], sizes: Sequence[int]
     ) -> tuple[int, ...]:
-        """Return the `sizes` that give each patient the same bits as the largest one, in any slot."""
+        """Return the `sizes` that give each patient the same bits as the largest one, in any slot.
+
+        oneDNN keeps the code that it generates for each size, about 30 MB in all, so another process compares them.
+        """
+        return call_in_fork(lambda: self._compare_sizes(program, is_training, leaves, sizes))
+
+    def _compare_sizes(
+        self, program: Program, is_training: bool, leaves: list[torch.Tensor], sizes: Sequence[int]
+    ) -> tuple[int, ...]:
         generator = torch.Generator().manual_seed(0)
 
         def compute_tensors(columns: list[torch.Tensor]) -> list[torch.Tensor]:

@@ -19,7 +19,8 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from multiprocessing.connection import Connection, Pipe
 from multiprocessing.reduction import recv_handle, send_handle
-from typing import Any
+from tempfile import TemporaryFile
+from typing import Any, TypeVar, cast
 
 import numpy as np
 import torch
@@ -38,6 +39,8 @@ _SLOW_CHECK_SECONDS = 120
 # The total then has the alignment of PyTorch's allocations.
 _HEADER_BYTES = 64
 _SET_PARENT_DEATH_SIGNAL = 1
+
+_Result = TypeVar("_Result")
 
 
 class Channel:
@@ -154,6 +157,33 @@ class WorkerPool:
             self._template_id = 0
 
 
+def call_in_fork(function: Callable[[], _Result]) -> _Result:
+    """Return the picklable result of `function`, or raise ChildProcessError with its exception's message.
+
+    Whatever the call allocates or caches ends with its process, which has the state that a worker would have.
+    """
+    receiver, sender = Pipe(duplex=False)
+
+    def send_result() -> None:
+        try:
+            sender.send((function(), None))
+        except Exception as error:
+            sender.send((None, str(error) or type(error).__name__))
+
+    with receiver:
+        with sender:
+            process_id = _fork_process(sender.fileno(), send_result)
+        try:
+            result, failure = receiver.recv()
+        except EOFError:
+            result, failure = None, "the process that checks a batch has exited"
+        finally:
+            _stop_process(process_id)
+    if failure:
+        raise ChildProcessError(failure)
+    return cast(_Result, result)
+
+
 def _stop_process(process_id: int) -> int:
     # A program that ignores SIGCHLD, or waits for any child, has no process left to wait for.
     with suppress(ProcessLookupError, ChildProcessError):
@@ -175,6 +205,8 @@ def _fork_process(socket_descriptor: int, run_child: Callable[[], None]) -> int:
         ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
         if os.getppid() == parent_id:
             torch.set_num_threads(1)
+            with suppress(OSError):  # LLVM's OpenMP has just created this file, and deletes it only at a normal exit.
+                os.unlink(f"/dev/shm/__KMP_REGISTERED_LIB_{os.getpid()}_{os.getuid()}")
             unshare_descriptors(socket_descriptor)
             run_child()
         exit_code = 0
@@ -215,8 +247,9 @@ def _serve_template(control: Connection, prepare: Preparation, total_length: int
 def _fork_worker(control: Connection, serve_worker: Callable[[Channel], None], total_length: int) -> None:
     """Send the worker's ID, and then the descriptors of its Channel."""
     parent_end, worker_end = socket.socketpair()
-    # Some builds of Python lack os.memfd_create.
-    with parent_end, worker_end, open(ctypes.CDLL(None).memfd_create(b"pomona-total", 0), "wb") as memory:
+    # Some builds of Python lack os.memfd_create. A runner's sandbox denies it, and has its temporary files in memory.
+    memory_descriptor = ctypes.CDLL(None).memfd_create(b"pomona-total", 0)
+    with parent_end, worker_end, open(memory_descriptor, "wb") if memory_descriptor >= 0 else TemporaryFile() as memory:
         memory.truncate(_HEADER_BYTES + 8 * total_length)
         descriptor = worker_end.fileno()
         control.send(_fork_process(descriptor, lambda: serve_worker(Channel(descriptor, memory.fileno()))))

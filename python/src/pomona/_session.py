@@ -104,6 +104,8 @@ class Session:
         for report in engine.run_round(current.weights, participants, key, current.is_evaluation, current._deadline):
             self._send_report(engine, current, participants, report)
             causes.update(report.outcome.causes[report.outcome.causes != ""].tolist())
+        if current._has_shared_cores:
+            engine.stop_workers()
         if causes:
             message = "%s: %d patients count as zero %s; these counts must not leave the hospital"
             self._study._queue_log(_logger.warning, message, self._study.name, causes.total(), dict(causes))

@@ -117,6 +117,7 @@ class Round:
         self._is_sampled = np.frombuffer(payload, np.uint8, offset=offset + self._ledger_indexes.nbytes) != 0
         self._study = study
         self._deadline: float = time.monotonic() + header["seconds_left"]
+        self._has_shared_cores: bool = header.get("has_shared_cores", False)
         self._added_indexes: list[int] = []
         self._is_lost = False
         self._is_closed = False

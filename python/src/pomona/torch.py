@@ -1,11 +1,12 @@
-"""Train a PyTorch model in a study."""
+"""Train a PyTorch model in a study, or simulate the study first."""
 
 import os
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence, Sized
 from contextlib import closing
-from typing import Any, NamedTuple, TypedDict, TypeVar, Unpack, cast
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, TypedDict, TypeVar, Unpack, cast
 
 import numpy as np
 import torch
@@ -15,16 +16,19 @@ from pomona._adapter import LossFunction, Options, Rows, create_trainer
 from pomona._engine import DEFAULT_MAX_BATCH_BYTES, Cohort, Engine, Participants, Trainer, create_cohort
 from pomona._metrics import Metrics
 from pomona._session import Groups, Session, check_tensors, encode_groups
+from pomona._simulation import Simulation, run_simulation
 from pomona._study import Grouping, StudyResult, list_tokens, open_study
 from pomona._weights import get_frozen_tensors, get_trainable_parameters, load_weights
 
 __all__ = [
     "Metrics",
     "RoundMeasurement",
+    "Simulation",
     "get_frozen_tensors",
     "get_trainable_parameters",
     "load_weights",
     "measure_round",
+    "simulate",
     "train_model",
     "train_study",
 ]
@@ -103,6 +107,52 @@ def train_study(
         records = patients, evaluated
         trainer = Trainer(model, compute_loss, task, metrics, cohorts, records, vectorize, max_batch_bytes)
         return Session(study, trainer, encoded_groups).run_rounds()
+
+
+def simulate(
+    study_file: str | os.PathLike[str],
+    model: _Model,
+    patients: Mapping[str, _Patient],
+    compute_loss: Callable[[_Model, _Patient], torch.Tensor],
+    *,
+    metrics: Callable[[_Model, _Patient], Metrics],
+    cohort_size: int,
+    evaluation_cohort_size: int | None = None,
+    hospital_count: int | None = None,
+    task: Literal["binary", "multiclass", "regression"] | None = None,
+    seed: int | None = None,
+    config_path: str | os.PathLike[str] | None = None,
+    **options: Any,
+) -> Simulation:
+    """Run a study file on public or synthetic patients. It needs the `pomona` command, but no cluster or allowance.
+
+    This is `train_study`, with a simulated consortium in place of the agent. The rounds start from the file's
+    `initial_weights`, and have its clipping, sampling, noise and optimizer. The last version is always evaluated.
+    The result is not private, and `model` is left unchanged.
+
+    Args:
+        study_file: The path of a study file.
+        patients: By any distinct keys. Their sum is scaled to that of `cohort_size` patients before it gets its noise.
+        cohort_size: The number of patients in a training round of the real study, over all hospitals.
+        evaluation_cohort_size: The same for an evaluation round. The default keeps the proportion of
+            `evaluation_patients` to `patients`.
+        hospital_count: The number of hospitals that share the clients. The default is the file's `client_count`.
+        task: The task of the last evaluation. It is required if the file has no `[evaluation]`.
+        seed: It determines the noise and the sampling. The default is random.
+        config_path: As in `pomona.Client`. Only a file with `allowance_share` needs it, to read the cluster's policies.
+        options: The other keywords of `train_study`, such as `examples`, `evaluation_patients` and `groups`.
+
+    Raises:
+        pomona.CommandError: The file or a keyword is invalid, or the real study would pause for too much noise.
+        TypeError, ValueError: As in `train_study`.
+    """
+
+    def train_patients(socket_path: Path) -> None:
+        connection: _StudyOptions = {"socket_path": socket_path, "reconnect_timeout_seconds": 0}
+        train_study(Path(study_file).stem, model, patients, compute_loss, metrics=metrics, **connection, **options)
+
+    sizes = {"cohort_size": cohort_size, "evaluation_cohort_size": evaluation_cohort_size, "hospitals": hospital_count}
+    return run_simulation(study_file, train_patients, task=task, seed=seed, config=config_path, **sizes)
 
 
 def _list_keys(argument_name: str, patients: Mapping[str, Any]) -> list[str]:

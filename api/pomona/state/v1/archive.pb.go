@@ -140,8 +140,11 @@ type ArchiveSnapshot struct {
 	// Set in an upgraded group until it has committed a mark. Until then, a leader
 	// may answer calls without waiting for the archive.
 	PrecedesWaits bool `protobuf:"varint,6,opt,name=precedes_waits,json=precedesWaits,proto3" json:"precedes_waits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By study of a decision group: a version that was released at or before
+	// index. The snapshot has every version up to it that is retained later.
+	CoveredVersions map[string]uint64 `protobuf:"bytes,7,rep,name=covered_versions,json=coveredVersions,proto3" json:"covered_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveSnapshot) Reset() {
@@ -216,6 +219,13 @@ func (x *ArchiveSnapshot) GetPrecedesWaits() bool {
 	return false
 }
 
+func (x *ArchiveSnapshot) GetCoveredVersions() map[string]uint64 {
+	if x != nil {
+		return x.CoveredVersions
+	}
+	return nil
+}
+
 // ArchivedModel is a released version, with what its study continues from.
 type ArchivedModel struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -224,8 +234,11 @@ type ArchivedModel struct {
 	Weights        []byte                 `protobuf:"bytes,3,opt,name=weights,proto3" json:"weights,omitempty"`
 	OptimizerState []byte                 `protobuf:"bytes,4,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
 	NoiseCheck     *v1.NoiseCheck         `protobuf:"bytes,5,opt,name=noise_check,json=noiseCheck,proto3" json:"noise_check,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of parts, whose weights and optimizer_state precede this message's.
+	// Each is an ArchivedModel in an object of its own.
+	PartCount     uint32 `protobuf:"varint,6,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivedModel) Reset() {
@@ -293,6 +306,13 @@ func (x *ArchivedModel) GetNoiseCheck() *v1.NoiseCheck {
 	return nil
 }
 
+func (x *ArchivedModel) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
 var File_pomona_state_v1_archive_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_archive_proto_rawDesc = "" +
@@ -307,7 +327,7 @@ const file_pomona_state_v1_archive_proto_rawDesc = "" +
 	"shardCount\x120\n" +
 	"\x14decision_group_count\x18\x06 \x01(\rR\x12decisionGroupCount\x126\n" +
 	"\bsettings\x18\a \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\x12:\n" +
-	"\arestore\x18\x14 \x01(\v2 .pomona.state.v1.RestoredClusterR\arestore\"\x8b\x02\n" +
+	"\arestore\x18\x14 \x01(\v2 .pomona.state.v1.RestoredClusterR\arestore\"\xb1\x03\n" +
 	"\x0fArchiveSnapshot\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.pomona.state.v1.GroupBackupR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
@@ -315,14 +335,20 @@ const file_pomona_state_v1_archive_proto_rawDesc = "" +
 	"timeUnixMs\x12:\n" +
 	"\x19max_unarchived_billionths\x18\x04 \x01(\x04R\x17maxUnarchivedBillionths\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12%\n" +
-	"\x0eprecedes_waits\x18\x06 \x01(\bR\rprecedesWaits\"\xd5\x01\n" +
+	"\x0eprecedes_waits\x18\x06 \x01(\bR\rprecedesWaits\x12`\n" +
+	"\x10covered_versions\x18\a \x03(\v25.pomona.state.v1.ArchiveSnapshot.CoveredVersionsEntryR\x0fcoveredVersions\x1aB\n" +
+	"\x14CoveredVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf4\x01\n" +
 	"\rArchivedModel\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x123\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12\x18\n" +
 	"\aweights\x18\x03 \x01(\fR\aweights\x12'\n" +
 	"\x0foptimizer_state\x18\x04 \x01(\fR\x0eoptimizerState\x126\n" +
 	"\vnoise_check\x18\x05 \x01(\v2\x15.pomona.v1.NoiseCheckR\n" +
-	"noiseCheckBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
+	"noiseCheck\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x06 \x01(\rR\tpartCountBAZ?github.com/pomona-consortium/pomona/api/pomona/state/v1;statev1b\x06proto3"
 
 var (
 	file_pomona_state_v1_archive_proto_rawDescOnce sync.Once
@@ -336,28 +362,30 @@ func file_pomona_state_v1_archive_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_archive_proto_rawDescData
 }
 
-var file_pomona_state_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_pomona_state_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_pomona_state_v1_archive_proto_goTypes = []any{
 	(*ArchiveRecord)(nil),      // 0: pomona.state.v1.ArchiveRecord
 	(*ArchiveSnapshot)(nil),    // 1: pomona.state.v1.ArchiveSnapshot
 	(*ArchivedModel)(nil),      // 2: pomona.state.v1.ArchivedModel
-	(*v1.ArchiveSettings)(nil), // 3: pomona.v1.ArchiveSettings
-	(*RestoredCluster)(nil),    // 4: pomona.state.v1.RestoredCluster
-	(*GroupBackup)(nil),        // 5: pomona.state.v1.GroupBackup
-	(*v1.ModelVersion)(nil),    // 6: pomona.v1.ModelVersion
-	(*v1.NoiseCheck)(nil),      // 7: pomona.v1.NoiseCheck
+	nil,                        // 3: pomona.state.v1.ArchiveSnapshot.CoveredVersionsEntry
+	(*v1.ArchiveSettings)(nil), // 4: pomona.v1.ArchiveSettings
+	(*RestoredCluster)(nil),    // 5: pomona.state.v1.RestoredCluster
+	(*GroupBackup)(nil),        // 6: pomona.state.v1.GroupBackup
+	(*v1.ModelVersion)(nil),    // 7: pomona.v1.ModelVersion
+	(*v1.NoiseCheck)(nil),      // 8: pomona.v1.NoiseCheck
 }
 var file_pomona_state_v1_archive_proto_depIdxs = []int32{
-	3, // 0: pomona.state.v1.ArchiveRecord.settings:type_name -> pomona.v1.ArchiveSettings
-	4, // 1: pomona.state.v1.ArchiveRecord.restore:type_name -> pomona.state.v1.RestoredCluster
-	5, // 2: pomona.state.v1.ArchiveSnapshot.group:type_name -> pomona.state.v1.GroupBackup
-	6, // 3: pomona.state.v1.ArchivedModel.metadata:type_name -> pomona.v1.ModelVersion
-	7, // 4: pomona.state.v1.ArchivedModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: pomona.state.v1.ArchiveRecord.settings:type_name -> pomona.v1.ArchiveSettings
+	5, // 1: pomona.state.v1.ArchiveRecord.restore:type_name -> pomona.state.v1.RestoredCluster
+	6, // 2: pomona.state.v1.ArchiveSnapshot.group:type_name -> pomona.state.v1.GroupBackup
+	3, // 3: pomona.state.v1.ArchiveSnapshot.covered_versions:type_name -> pomona.state.v1.ArchiveSnapshot.CoveredVersionsEntry
+	7, // 4: pomona.state.v1.ArchivedModel.metadata:type_name -> pomona.v1.ModelVersion
+	8, // 5: pomona.state.v1.ArchivedModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_archive_proto_init() }
@@ -372,7 +400,7 @@ func file_pomona_state_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_archive_proto_rawDesc), len(file_pomona_state_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,8 @@ type CatalogCommand struct {
 	//	*CatalogCommand_UpdateArchive
 	//	*CatalogCommand_RestoreCatalog
 	//	*CatalogCommand_Project
+	//	*CatalogCommand_AddDecisionGroups
+	//	*CatalogCommand_FinishGrowth
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -218,6 +220,24 @@ func (x *CatalogCommand) GetProject() *ProjectCommand {
 	return nil
 }
 
+func (x *CatalogCommand) GetAddDecisionGroups() *AddDecisionGroups {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_AddDecisionGroups); ok {
+			return x.AddDecisionGroups
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetFinishGrowth() uint32 {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_FinishGrowth); ok {
+			return x.FinishGrowth
+		}
+	}
+	return 0
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -287,6 +307,15 @@ type CatalogCommand_Project struct {
 	Project *ProjectCommand `protobuf:"bytes,40,opt,name=project,proto3,oneof"`
 }
 
+type CatalogCommand_AddDecisionGroups struct {
+	AddDecisionGroups *AddDecisionGroups `protobuf:"bytes,60,opt,name=add_decision_groups,json=addDecisionGroups,proto3,oneof"`
+}
+
+type CatalogCommand_FinishGrowth struct {
+	// Clears the placement's is_growing, if it has this many decision groups.
+	FinishGrowth uint32 `protobuf:"varint,61,opt,name=finish_growth,json=finishGrowth,proto3,oneof"`
+}
+
 func (*CatalogCommand_CreatePolicy) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_InitializePlacement) isCatalogCommand_Operation() {}
@@ -316,6 +345,10 @@ func (*CatalogCommand_UpdateArchive) isCatalogCommand_Operation() {}
 func (*CatalogCommand_RestoreCatalog) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_Project) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_AddDecisionGroups) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_FinishGrowth) isCatalogCommand_Operation() {}
 
 type CatalogQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1401,7 +1434,13 @@ type Placement struct {
 	// a ledger from before version 4, which also serves under one that names none.
 	RequiresNaming bool `protobuf:"varint,9,opt,name=requires_naming,json=requiresNaming,proto3" json:"requires_naming,omitempty"`
 	// Unset in an upgraded ledger, until its locations are added.
-	Archive       *v1.ArchiveSettings `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive *v1.ArchiveSettings `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Set by AddDecisionGroups, until every group has delegated its names.
+	IsGrowing bool `protobuf:"varint,60,opt,name=is_growing,json=isGrowing,proto3" json:"is_growing,omitempty"`
+	// The count of decision groups before the latest AddDecisionGroups.
+	PreviousGroupCount uint32 `protobuf:"varint,62,opt,name=previous_group_count,json=previousGroupCount,proto3" json:"previous_group_count,omitempty"`
+	// Those of the latest ApplyPlan that had any.
+	ReplicaSets   []*ReplicaSet `protobuf:"bytes,61,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1506,6 +1545,82 @@ func (x *Placement) GetArchive() *v1.ArchiveSettings {
 	return nil
 }
 
+func (x *Placement) GetIsGrowing() bool {
+	if x != nil {
+		return x.IsGrowing
+	}
+	return false
+}
+
+func (x *Placement) GetPreviousGroupCount() uint32 {
+	if x != nil {
+		return x.PreviousGroupCount
+	}
+	return 0
+}
+
+func (x *Placement) GetReplicaSets() []*ReplicaSet {
+	if x != nil {
+		return x.ReplicaSets
+	}
+	return nil
+}
+
+// AddDecisionGroups appends empty groups. It is stale unless the placement is at
+// base_version.
+type AddDecisionGroups struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// Only group_id and voters are used.
+	Groups        []*GroupPlacement `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddDecisionGroups) Reset() {
+	*x = AddDecisionGroups{}
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddDecisionGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddDecisionGroups) ProtoMessage() {}
+
+func (x *AddDecisionGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddDecisionGroups.ProtoReflect.Descriptor instead.
+func (*AddDecisionGroups) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AddDecisionGroups) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *AddDecisionGroups) GetGroups() []*GroupPlacement {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // RaiseClusterVersion is stale unless the placement is at base_version, whose
 // nodes the proposer has asked for their versions. It counts as a command of
 // version 1, whose binary shares no group with a later one.
@@ -1519,7 +1634,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1646,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1659,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaiseClusterVersion) GetClusterVersion() uint32 {
@@ -1573,14 +1688,17 @@ type GroupPlacement struct {
 	// The placement version that last changed the set of voters.
 	MoveVersion uint64 `protobuf:"varint,4,opt,name=move_version,json=moveVersion,proto3" json:"move_version,omitempty"`
 	// The voter that it added.
-	Incoming      uint64 `protobuf:"varint,5,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Incoming uint64 `protobuf:"varint,5,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// Each voter creates its replica, unless it has one. Set until the group's
+	// first FinishMove.
+	IsNew         bool `protobuf:"varint,60,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1710,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1723,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupPlacement) GetGroupId() uint32 {
@@ -1643,20 +1761,29 @@ func (x *GroupPlacement) GetIncoming() uint64 {
 	return 0
 }
 
+func (x *GroupPlacement) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
+}
+
 // ApplyPlan gives groups new voters. It is stale unless the placement is at
 // base_version. An empty plan ends the rebalancing.
 type ApplyPlan struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// Only group_id and voters are used.
-	Groups        []*GroupPlacement `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*GroupPlacement `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// If set, they replace the placement's, and the rebalancing continues.
+	ReplicaSets   []*ReplicaSet `protobuf:"bytes,60,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyPlan) Reset() {
 	*x = ApplyPlan{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1795,7 @@ func (x *ApplyPlan) String() string {
 func (*ApplyPlan) ProtoMessage() {}
 
 func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1808,7 @@ func (x *ApplyPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPlan.ProtoReflect.Descriptor instead.
 func (*ApplyPlan) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ApplyPlan) GetBaseVersion() uint64 {
@@ -1698,6 +1825,13 @@ func (x *ApplyPlan) GetGroups() []*GroupPlacement {
 	return nil
 }
 
+func (x *ApplyPlan) GetReplicaSets() []*ReplicaSet {
+	if x != nil {
+		return x.ReplicaSets
+	}
+	return nil
+}
+
 // FinishMove reports that a group's members are exactly the voters of
 // move_version. It changes nothing if the voters have changed since.
 type FinishMove struct {
@@ -1710,7 +1844,7 @@ type FinishMove struct {
 
 func (x *FinishMove) Reset() {
 	*x = FinishMove{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1856,7 @@ func (x *FinishMove) String() string {
 func (*FinishMove) ProtoMessage() {}
 
 func (x *FinishMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1869,7 @@ func (x *FinishMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMove.ProtoReflect.Descriptor instead.
 func (*FinishMove) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishMove) GetGroupId() uint32 {
@@ -1765,7 +1899,7 @@ type RecordMerge struct {
 
 func (x *RecordMerge) Reset() {
 	*x = RecordMerge{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1911,7 @@ func (x *RecordMerge) String() string {
 func (*RecordMerge) ProtoMessage() {}
 
 func (x *RecordMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1924,7 @@ func (x *RecordMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMerge.ProtoReflect.Descriptor instead.
 func (*RecordMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordMerge) GetKeptDigest() []byte {
@@ -1824,7 +1958,7 @@ type ConfirmMerge struct {
 
 func (x *ConfirmMerge) Reset() {
 	*x = ConfirmMerge{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1970,7 @@ func (x *ConfirmMerge) String() string {
 func (*ConfirmMerge) ProtoMessage() {}
 
 func (x *ConfirmMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1983,7 @@ func (x *ConfirmMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmMerge.ProtoReflect.Descriptor instead.
 func (*ConfirmMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfirmMerge) GetDuplicateDigest() []byte {
@@ -1867,7 +2001,7 @@ type ListUnconfirmedMerges struct {
 
 func (x *ListUnconfirmedMerges) Reset() {
 	*x = ListUnconfirmedMerges{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2013,7 @@ func (x *ListUnconfirmedMerges) String() string {
 func (*ListUnconfirmedMerges) ProtoMessage() {}
 
 func (x *ListUnconfirmedMerges) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2026,7 @@ func (x *ListUnconfirmedMerges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnconfirmedMerges.ProtoReflect.Descriptor instead.
 func (*ListUnconfirmedMerges) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 // AdvanceCeilingCursor states that the shard of each person's kept token, up to
@@ -1906,7 +2040,7 @@ type AdvanceCeilingCursor struct {
 
 func (x *AdvanceCeilingCursor) Reset() {
 	*x = AdvanceCeilingCursor{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2052,7 @@ func (x *AdvanceCeilingCursor) String() string {
 func (*AdvanceCeilingCursor) ProtoMessage() {}
 
 func (x *AdvanceCeilingCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2065,7 @@ func (x *AdvanceCeilingCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceCeilingCursor.ProtoReflect.Descriptor instead.
 func (*AdvanceCeilingCursor) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdvanceCeilingCursor) GetKeptDigest() []byte {
@@ -1951,7 +2085,7 @@ type ListUncheckedPersons struct {
 
 func (x *ListUncheckedPersons) Reset() {
 	*x = ListUncheckedPersons{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2097,7 @@ func (x *ListUncheckedPersons) String() string {
 func (*ListUncheckedPersons) ProtoMessage() {}
 
 func (x *ListUncheckedPersons) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2110,7 @@ func (x *ListUncheckedPersons) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUncheckedPersons.ProtoReflect.Descriptor instead.
 func (*ListUncheckedPersons) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 type GetPerson struct {
@@ -1988,7 +2122,7 @@ type GetPerson struct {
 
 func (x *GetPerson) Reset() {
 	*x = GetPerson{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2134,7 @@ func (x *GetPerson) String() string {
 func (*GetPerson) ProtoMessage() {}
 
 func (x *GetPerson) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2147,7 @@ func (x *GetPerson) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPerson.ProtoReflect.Descriptor instead.
 func (*GetPerson) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetPerson) GetTokenDigest() []byte {
@@ -2033,7 +2167,7 @@ type PersonRecord struct {
 
 func (x *PersonRecord) Reset() {
 	*x = PersonRecord{}
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2179,7 @@ func (x *PersonRecord) String() string {
 func (*PersonRecord) ProtoMessage() {}
 
 func (x *PersonRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_catalog_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2192,7 @@ func (x *PersonRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersonRecord.ProtoReflect.Descriptor instead.
 func (*PersonRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PersonRecord) GetTokenDigests() [][]byte {
@@ -2072,7 +2206,7 @@ var File_pomona_state_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/project.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x17pomona/v1/archive.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xc4\b\n" +
+	"\x1dpomona/state/v1/catalog.proto\x12\x0fpomona.state.v1\x1a\x1cpomona/state/v1/growth.proto\x1a\x1dpomona/state/v1/project.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x17pomona/v1/archive.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x14pomona/v1/node.proto\"\xc1\t\n" +
 	"\x0eCatalogCommand\x12D\n" +
 	"\rcreate_policy\x18\x01 \x01(\v2\x1d.pomona.state.v1.CreatePolicyH\x00R\fcreatePolicy\x12O\n" +
 	"\x14initialize_placement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementH\x00R\x13initializePlacement\x12A\n" +
@@ -2090,7 +2224,9 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x16advance_ceiling_cursor\x184 \x01(\v2%.pomona.state.v1.AdvanceCeilingCursorH\x00R\x14advanceCeilingCursor\x12C\n" +
 	"\x0eupdate_archive\x18P \x01(\v2\x1a.pomona.v1.ArchiveSettingsH\x00R\rupdateArchive\x12J\n" +
 	"\x0frestore_catalog\x18F \x01(\v2\x1f.pomona.state.v1.RestoreCatalogH\x00R\x0erestoreCatalog\x12;\n" +
-	"\aproject\x18( \x01(\v2\x1f.pomona.state.v1.ProjectCommandH\x00R\aprojectB\v\n" +
+	"\aproject\x18( \x01(\v2\x1f.pomona.state.v1.ProjectCommandH\x00R\aproject\x12T\n" +
+	"\x13add_decision_groups\x18< \x01(\v2\".pomona.state.v1.AddDecisionGroupsH\x00R\x11addDecisionGroups\x12%\n" +
+	"\rfinish_growth\x18= \x01(\rH\x00R\ffinishGrowthB\v\n" +
 	"\toperation\"\xb6\x05\n" +
 	"\fCatalogQuery\x12E\n" +
 	"\rlist_policies\x18\x01 \x01(\v2\x1e.pomona.v1.ListPoliciesRequestH\x00R\flistPolicies\x12D\n" +
@@ -2166,7 +2302,7 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x14PlacementCacheRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1a.pomona.state.v1.PlacementR\tplacement\"\x0e\n" +
-	"\fGetPlacement\"\xb9\x03\n" +
+	"\fGetPlacement\"\xca\x04\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.pomona.v1.LedgerNodeR\x05nodes\x127\n" +
@@ -2177,19 +2313,28 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\tledger_id\x18\a \x01(\x06R\bledgerId\x12@\n" +
 	"\x10former_addresses\x18\b \x03(\v2\x15.pomona.v1.LedgerNodeR\x0fformerAddresses\x12'\n" +
 	"\x0frequires_naming\x18\t \x01(\bR\x0erequiresNaming\x124\n" +
-	"\aarchive\x18P \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\aarchive\"a\n" +
+	"\aarchive\x18P \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\aarchive\x12\x1d\n" +
+	"\n" +
+	"is_growing\x18< \x01(\bR\tisGrowing\x120\n" +
+	"\x14previous_group_count\x18> \x01(\rR\x12previousGroupCount\x12>\n" +
+	"\freplica_sets\x18= \x03(\v2\x1b.pomona.state.v1.ReplicaSetR\vreplicaSets\"o\n" +
+	"\x11AddDecisionGroups\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x127\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1f.pomona.state.v1.GroupPlacementR\x06groups\"a\n" +
 	"\x13RaiseClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x9c\x01\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\xb3\x01\n" +
 	"\x0eGroupPlacement\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\x04R\aleaving\x12!\n" +
 	"\fmove_version\x18\x04 \x01(\x04R\vmoveVersion\x12\x1a\n" +
-	"\bincoming\x18\x05 \x01(\x04R\bincoming\"g\n" +
+	"\bincoming\x18\x05 \x01(\x04R\bincoming\x12\x15\n" +
+	"\x06is_new\x18< \x01(\bR\x05isNew\"\xa7\x01\n" +
 	"\tApplyPlan\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x127\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1f.pomona.state.v1.GroupPlacementR\x06groups\"J\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1f.pomona.state.v1.GroupPlacementR\x06groups\x12>\n" +
+	"\freplica_sets\x18< \x03(\v2\x1b.pomona.state.v1.ReplicaSetR\vreplicaSets\"J\n" +
 	"\n" +
 	"FinishMove\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12!\n" +
@@ -2223,7 +2368,7 @@ func file_pomona_state_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_catalog_proto_rawDescData
 }
 
-var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_pomona_state_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),         // 0: pomona.state.v1.CatalogCommand
 	(*CatalogQuery)(nil),           // 1: pomona.state.v1.CatalogQuery
@@ -2240,80 +2385,86 @@ var file_pomona_state_v1_catalog_proto_goTypes = []any{
 	(*PlacementCacheRecord)(nil),   // 12: pomona.state.v1.PlacementCacheRecord
 	(*GetPlacement)(nil),           // 13: pomona.state.v1.GetPlacement
 	(*Placement)(nil),              // 14: pomona.state.v1.Placement
-	(*RaiseClusterVersion)(nil),    // 15: pomona.state.v1.RaiseClusterVersion
-	(*GroupPlacement)(nil),         // 16: pomona.state.v1.GroupPlacement
-	(*ApplyPlan)(nil),              // 17: pomona.state.v1.ApplyPlan
-	(*FinishMove)(nil),             // 18: pomona.state.v1.FinishMove
-	(*RecordMerge)(nil),            // 19: pomona.state.v1.RecordMerge
-	(*ConfirmMerge)(nil),           // 20: pomona.state.v1.ConfirmMerge
-	(*ListUnconfirmedMerges)(nil),  // 21: pomona.state.v1.ListUnconfirmedMerges
-	(*AdvanceCeilingCursor)(nil),   // 22: pomona.state.v1.AdvanceCeilingCursor
-	(*ListUncheckedPersons)(nil),   // 23: pomona.state.v1.ListUncheckedPersons
-	(*GetPerson)(nil),              // 24: pomona.state.v1.GetPerson
-	(*PersonRecord)(nil),           // 25: pomona.state.v1.PersonRecord
-	(*v1.ArchiveSettings)(nil),     // 26: pomona.v1.ArchiveSettings
-	(*ProjectCommand)(nil),         // 27: pomona.state.v1.ProjectCommand
-	(*v1.ListPoliciesRequest)(nil), // 28: pomona.v1.ListPoliciesRequest
-	(*ListProjects)(nil),           // 29: pomona.state.v1.ListProjects
-	(*GetProject)(nil),             // 30: pomona.state.v1.GetProject
-	(*GetGrantWork)(nil),           // 31: pomona.state.v1.GetGrantWork
-	(*v1.Error)(nil),               // 32: pomona.v1.Error
-	(*v1.Policy)(nil),              // 33: pomona.v1.Policy
-	(*ProjectResult)(nil),          // 34: pomona.state.v1.ProjectResult
-	(*Caller)(nil),                 // 35: pomona.state.v1.Caller
-	(*v1.LedgerNode)(nil),          // 36: pomona.v1.LedgerNode
+	(*AddDecisionGroups)(nil),      // 15: pomona.state.v1.AddDecisionGroups
+	(*RaiseClusterVersion)(nil),    // 16: pomona.state.v1.RaiseClusterVersion
+	(*GroupPlacement)(nil),         // 17: pomona.state.v1.GroupPlacement
+	(*ApplyPlan)(nil),              // 18: pomona.state.v1.ApplyPlan
+	(*FinishMove)(nil),             // 19: pomona.state.v1.FinishMove
+	(*RecordMerge)(nil),            // 20: pomona.state.v1.RecordMerge
+	(*ConfirmMerge)(nil),           // 21: pomona.state.v1.ConfirmMerge
+	(*ListUnconfirmedMerges)(nil),  // 22: pomona.state.v1.ListUnconfirmedMerges
+	(*AdvanceCeilingCursor)(nil),   // 23: pomona.state.v1.AdvanceCeilingCursor
+	(*ListUncheckedPersons)(nil),   // 24: pomona.state.v1.ListUncheckedPersons
+	(*GetPerson)(nil),              // 25: pomona.state.v1.GetPerson
+	(*PersonRecord)(nil),           // 26: pomona.state.v1.PersonRecord
+	(*v1.ArchiveSettings)(nil),     // 27: pomona.v1.ArchiveSettings
+	(*ProjectCommand)(nil),         // 28: pomona.state.v1.ProjectCommand
+	(*v1.ListPoliciesRequest)(nil), // 29: pomona.v1.ListPoliciesRequest
+	(*ListProjects)(nil),           // 30: pomona.state.v1.ListProjects
+	(*GetProject)(nil),             // 31: pomona.state.v1.GetProject
+	(*GetGrantWork)(nil),           // 32: pomona.state.v1.GetGrantWork
+	(*v1.Error)(nil),               // 33: pomona.v1.Error
+	(*v1.Policy)(nil),              // 34: pomona.v1.Policy
+	(*ProjectResult)(nil),          // 35: pomona.state.v1.ProjectResult
+	(*Caller)(nil),                 // 36: pomona.state.v1.Caller
+	(*v1.LedgerNode)(nil),          // 37: pomona.v1.LedgerNode
+	(*ReplicaSet)(nil),             // 38: pomona.state.v1.ReplicaSet
 }
 var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: pomona.state.v1.CatalogCommand.create_policy:type_name -> pomona.state.v1.CreatePolicy
 	14, // 1: pomona.state.v1.CatalogCommand.initialize_placement:type_name -> pomona.state.v1.Placement
 	7,  // 2: pomona.state.v1.CatalogCommand.update_nodes:type_name -> pomona.state.v1.UpdateNodes
-	17, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
-	18, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
+	18, // 3: pomona.state.v1.CatalogCommand.apply_plan:type_name -> pomona.state.v1.ApplyPlan
+	19, // 4: pomona.state.v1.CatalogCommand.finish_move:type_name -> pomona.state.v1.FinishMove
 	9,  // 5: pomona.state.v1.CatalogCommand.record_manifest:type_name -> pomona.state.v1.RecordManifest
-	15, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
+	16, // 6: pomona.state.v1.CatalogCommand.raise_cluster_version:type_name -> pomona.state.v1.RaiseClusterVersion
 	5,  // 7: pomona.state.v1.CatalogCommand.update_policy:type_name -> pomona.state.v1.UpdatePolicy
-	19, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
-	20, // 9: pomona.state.v1.CatalogCommand.confirm_merge:type_name -> pomona.state.v1.ConfirmMerge
-	22, // 10: pomona.state.v1.CatalogCommand.advance_ceiling_cursor:type_name -> pomona.state.v1.AdvanceCeilingCursor
-	26, // 11: pomona.state.v1.CatalogCommand.update_archive:type_name -> pomona.v1.ArchiveSettings
+	20, // 8: pomona.state.v1.CatalogCommand.record_merge:type_name -> pomona.state.v1.RecordMerge
+	21, // 9: pomona.state.v1.CatalogCommand.confirm_merge:type_name -> pomona.state.v1.ConfirmMerge
+	23, // 10: pomona.state.v1.CatalogCommand.advance_ceiling_cursor:type_name -> pomona.state.v1.AdvanceCeilingCursor
+	27, // 11: pomona.state.v1.CatalogCommand.update_archive:type_name -> pomona.v1.ArchiveSettings
 	4,  // 12: pomona.state.v1.CatalogCommand.restore_catalog:type_name -> pomona.state.v1.RestoreCatalog
-	27, // 13: pomona.state.v1.CatalogCommand.project:type_name -> pomona.state.v1.ProjectCommand
-	28, // 14: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
-	13, // 15: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
-	10, // 16: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
-	24, // 17: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
-	21, // 18: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
-	23, // 19: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
-	29, // 20: pomona.state.v1.CatalogQuery.list_projects:type_name -> pomona.state.v1.ListProjects
-	30, // 21: pomona.state.v1.CatalogQuery.get_project:type_name -> pomona.state.v1.GetProject
-	31, // 22: pomona.state.v1.CatalogQuery.get_grant_work:type_name -> pomona.state.v1.GetGrantWork
-	32, // 23: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
-	33, // 24: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
-	14, // 25: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
-	25, // 26: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
-	19, // 27: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
-	25, // 28: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
-	34, // 29: pomona.state.v1.CatalogResult.project:type_name -> pomona.state.v1.ProjectResult
-	6,  // 30: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
-	33, // 31: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	33, // 32: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
-	35, // 33: pomona.state.v1.UpdatePolicy.caller:type_name -> pomona.state.v1.Caller
-	36, // 34: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 35: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	14, // 36: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	33, // 37: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	14, // 38: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	36, // 39: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	16, // 40: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	36, // 41: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
-	26, // 42: pomona.state.v1.Placement.archive:type_name -> pomona.v1.ArchiveSettings
-	16, // 43: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	35, // 44: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	28, // 13: pomona.state.v1.CatalogCommand.project:type_name -> pomona.state.v1.ProjectCommand
+	15, // 14: pomona.state.v1.CatalogCommand.add_decision_groups:type_name -> pomona.state.v1.AddDecisionGroups
+	29, // 15: pomona.state.v1.CatalogQuery.list_policies:type_name -> pomona.v1.ListPoliciesRequest
+	13, // 16: pomona.state.v1.CatalogQuery.get_placement:type_name -> pomona.state.v1.GetPlacement
+	10, // 17: pomona.state.v1.CatalogQuery.get_manifest:type_name -> pomona.state.v1.GetManifest
+	25, // 18: pomona.state.v1.CatalogQuery.get_person:type_name -> pomona.state.v1.GetPerson
+	22, // 19: pomona.state.v1.CatalogQuery.list_unconfirmed_merges:type_name -> pomona.state.v1.ListUnconfirmedMerges
+	24, // 20: pomona.state.v1.CatalogQuery.list_unchecked_persons:type_name -> pomona.state.v1.ListUncheckedPersons
+	30, // 21: pomona.state.v1.CatalogQuery.list_projects:type_name -> pomona.state.v1.ListProjects
+	31, // 22: pomona.state.v1.CatalogQuery.get_project:type_name -> pomona.state.v1.GetProject
+	32, // 23: pomona.state.v1.CatalogQuery.get_grant_work:type_name -> pomona.state.v1.GetGrantWork
+	33, // 24: pomona.state.v1.CatalogResult.error:type_name -> pomona.v1.Error
+	34, // 25: pomona.state.v1.CatalogResult.policies:type_name -> pomona.v1.Policy
+	14, // 26: pomona.state.v1.CatalogResult.placement:type_name -> pomona.state.v1.Placement
+	26, // 27: pomona.state.v1.CatalogResult.person:type_name -> pomona.state.v1.PersonRecord
+	20, // 28: pomona.state.v1.CatalogResult.unconfirmed_merges:type_name -> pomona.state.v1.RecordMerge
+	26, // 29: pomona.state.v1.CatalogResult.unchecked_persons:type_name -> pomona.state.v1.PersonRecord
+	35, // 30: pomona.state.v1.CatalogResult.project:type_name -> pomona.state.v1.ProjectResult
+	6,  // 31: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
+	34, // 32: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
+	34, // 33: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
+	36, // 34: pomona.state.v1.UpdatePolicy.caller:type_name -> pomona.state.v1.Caller
+	37, // 35: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 36: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	14, // 37: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	34, // 38: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	14, // 39: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	37, // 40: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	17, // 41: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	37, // 42: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
+	27, // 43: pomona.state.v1.Placement.archive:type_name -> pomona.v1.ArchiveSettings
+	38, // 44: pomona.state.v1.Placement.replica_sets:type_name -> pomona.state.v1.ReplicaSet
+	17, // 45: pomona.state.v1.AddDecisionGroups.groups:type_name -> pomona.state.v1.GroupPlacement
+	17, // 46: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	38, // 47: pomona.state.v1.ApplyPlan.replica_sets:type_name -> pomona.state.v1.ReplicaSet
+	36, // 48: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }
@@ -2321,6 +2472,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 	if File_pomona_state_v1_catalog_proto != nil {
 		return
 	}
+	file_pomona_state_v1_growth_proto_init()
 	file_pomona_state_v1_project_proto_init()
 	file_pomona_state_v1_shard_proto_init()
 	file_pomona_state_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{
@@ -2339,6 +2491,8 @@ func file_pomona_state_v1_catalog_proto_init() {
 		(*CatalogCommand_UpdateArchive)(nil),
 		(*CatalogCommand_RestoreCatalog)(nil),
 		(*CatalogCommand_Project)(nil),
+		(*CatalogCommand_AddDecisionGroups)(nil),
+		(*CatalogCommand_FinishGrowth)(nil),
 	}
 	file_pomona_state_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogQuery_ListPolicies)(nil),
@@ -2362,7 +2516,7 @@ func file_pomona_state_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_catalog_proto_rawDesc), len(file_pomona_state_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -157,6 +157,8 @@ type DecisionCommand struct {
 	//	*DecisionCommand_UpdateGrant
 	//	*DecisionCommand_CloseGrant
 	//	*DecisionCommand_RecordProjectChanges
+	//	*DecisionCommand_UpdateStudy
+	//	*DecisionCommand_DelegateNames
 	Operation isDecisionCommand_Operation `protobuf_oneof:"operation"`
 	// Staged before the operation, as if each were a command of its own. The
 	// rejection of one is the command's result.
@@ -436,6 +438,24 @@ func (x *DecisionCommand) GetRecordProjectChanges() *RecordProjectChanges {
 	return nil
 }
 
+func (x *DecisionCommand) GetUpdateStudy() *UpdateStudy {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_UpdateStudy); ok {
+			return x.UpdateStudy
+		}
+	}
+	return nil
+}
+
+func (x *DecisionCommand) GetDelegateNames() *DelegateNames {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_DelegateNames); ok {
+			return x.DelegateNames
+		}
+	}
+	return nil
+}
+
 func (x *DecisionCommand) GetAttachedChunks() []*StageChunk {
 	if x != nil {
 		return x.AttachedChunks
@@ -551,6 +571,14 @@ type DecisionCommand_RecordProjectChanges struct {
 	RecordProjectChanges *RecordProjectChanges `protobuf:"bytes,92,opt,name=record_project_changes,json=recordProjectChanges,proto3,oneof"`
 }
 
+type DecisionCommand_UpdateStudy struct {
+	UpdateStudy *UpdateStudy `protobuf:"bytes,110,opt,name=update_study,json=updateStudy,proto3,oneof"`
+}
+
+type DecisionCommand_DelegateNames struct {
+	DelegateNames *DelegateNames `protobuf:"bytes,50,opt,name=delegate_names,json=delegateNames,proto3,oneof"`
+}
+
 func (*DecisionCommand_AdvanceClock) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_StageChunk) isDecisionCommand_Operation() {}
@@ -603,6 +631,10 @@ func (*DecisionCommand_CloseGrant) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_RecordProjectChanges) isDecisionCommand_Operation() {}
 
+func (*DecisionCommand_UpdateStudy) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_DelegateNames) isDecisionCommand_Operation() {}
+
 type DecisionQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -626,6 +658,8 @@ type DecisionQuery struct {
 	//	*DecisionQuery_ReadHistory
 	//	*DecisionQuery_DeriveSalts
 	//	*DecisionQuery_ListOpenStudies
+	//	*DecisionQuery_GetBundle
+	//	*DecisionQuery_FindOwner
 	Operation isDecisionQuery_Operation `protobuf_oneof:"operation"`
 	// Bounds list_studies. A node of version 2 ignores it, and lists all.
 	StudyPage *StudyPage `protobuf:"bytes,70,opt,name=study_page,json=studyPage,proto3" json:"study_page,omitempty"`
@@ -846,6 +880,24 @@ func (x *DecisionQuery) GetListOpenStudies() *ListOpenStudies {
 	return nil
 }
 
+func (x *DecisionQuery) GetGetBundle() *v1.GetBundleRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_GetBundle); ok {
+			return x.GetBundle
+		}
+	}
+	return nil
+}
+
+func (x *DecisionQuery) GetFindOwner() *FindOwner {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionQuery_FindOwner); ok {
+			return x.FindOwner
+		}
+	}
+	return nil
+}
+
 func (x *DecisionQuery) GetStudyPage() *StudyPage {
 	if x != nil {
 		return x.StudyPage
@@ -951,6 +1003,14 @@ type DecisionQuery_ListOpenStudies struct {
 	ListOpenStudies *ListOpenStudies `protobuf:"bytes,90,opt,name=list_open_studies,json=listOpenStudies,proto3,oneof"`
 }
 
+type DecisionQuery_GetBundle struct {
+	GetBundle *v1.GetBundleRequest `protobuf:"bytes,100,opt,name=get_bundle,json=getBundle,proto3,oneof"`
+}
+
+type DecisionQuery_FindOwner struct {
+	FindOwner *FindOwner `protobuf:"bytes,50,opt,name=find_owner,json=findOwner,proto3,oneof"`
+}
+
 func (*DecisionQuery_GetOutcome) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ResolveHolds) isDecisionQuery_Operation() {}
@@ -988,6 +1048,10 @@ func (*DecisionQuery_ReadHistory) isDecisionQuery_Operation() {}
 func (*DecisionQuery_DeriveSalts) isDecisionQuery_Operation() {}
 
 func (*DecisionQuery_ListOpenStudies) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_GetBundle) isDecisionQuery_Operation() {}
+
+func (*DecisionQuery_FindOwner) isDecisionQuery_Operation() {}
 
 // StudyPage selects the studies that follow after_name, up to max_bytes.
 type StudyPage struct {
@@ -1104,9 +1168,20 @@ type DecisionResult struct {
 	// For list_attempts with ignores_sealed, without latest_record.
 	DroppedStudy *DroppedStudy `protobuf:"bytes,82,opt,name=dropped_study,json=droppedStudy,proto3" json:"dropped_study,omitempty"`
 	// For CloseGrant and ListOpenStudies.
-	GrantResult   *GrantResult `protobuf:"bytes,90,opt,name=grant_result,json=grantResult,proto3" json:"grant_result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GrantResult *GrantResult `protobuf:"bytes,90,opt,name=grant_result,json=grantResult,proto3" json:"grant_result,omitempty"`
+	// For get_bundle. Unset if the study has none.
+	Bundle *Blob `protobuf:"bytes,100,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// In every result: the count of the group's latest DelegateNames, or zero.
+	DecisionGroupCount uint32 `protobuf:"varint,50,opt,name=decision_group_count,json=decisionGroupCount,proto3" json:"decision_group_count,omitempty"`
+	// For FindOwner: the count of groups among which the name hashes to its next
+	// group, or zero if this group owns it.
+	DelegatedCount uint32 `protobuf:"varint,51,opt,name=delegated_count,json=delegatedCount,proto3" json:"delegated_count,omitempty"`
+	// For FindOwner: the group has the name, and so owns it for good.
+	HasName bool `protobuf:"varint,52,opt,name=has_name,json=hasName,proto3" json:"has_name,omitempty"`
+	// For a stale DelegateNames.
+	RequiredManifest uint64 `protobuf:"varint,53,opt,name=required_manifest,json=requiredManifest,proto3" json:"required_manifest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DecisionResult) Reset() {
@@ -1368,6 +1443,41 @@ func (x *DecisionResult) GetGrantResult() *GrantResult {
 		return x.GrantResult
 	}
 	return nil
+}
+
+func (x *DecisionResult) GetBundle() *Blob {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *DecisionResult) GetDecisionGroupCount() uint32 {
+	if x != nil {
+		return x.DecisionGroupCount
+	}
+	return 0
+}
+
+func (x *DecisionResult) GetDelegatedCount() uint32 {
+	if x != nil {
+		return x.DelegatedCount
+	}
+	return 0
+}
+
+func (x *DecisionResult) GetHasName() bool {
+	if x != nil {
+		return x.HasName
+	}
+	return false
+}
+
+func (x *DecisionResult) GetRequiredManifest() uint64 {
+	if x != nil {
+		return x.RequiredManifest
+	}
+	return 0
 }
 
 // Subject is what a transaction is for.
@@ -1879,8 +1989,11 @@ type RestoreGroup struct {
 	ChargingStudies []string `protobuf:"bytes,4,rep,name=charging_studies,json=chargingStudies,proto3" json:"charging_studies,omitempty"`
 	// A part of the archive is missing, and may have had a pause or a stop.
 	PausesStudies bool `protobuf:"varint,5,opt,name=pauses_studies,json=pausesStudies,proto3" json:"pauses_studies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The transaction_digest of each direct transaction that a shard has held
+	// or charged, and whose opening no decision group's log has.
+	LostKeyDigests [][]byte `protobuf:"bytes,6,rep,name=lost_key_digests,json=lostKeyDigests,proto3" json:"lost_key_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreGroup) Reset() {
@@ -1946,6 +2059,13 @@ func (x *RestoreGroup) GetPausesStudies() bool {
 		return x.PausesStudies
 	}
 	return false
+}
+
+func (x *RestoreGroup) GetLostKeyDigests() [][]byte {
+	if x != nil {
+		return x.LostKeyDigests
+	}
+	return nil
 }
 
 type StudyRestore struct {
@@ -2198,9 +2318,13 @@ type GrantedOpening struct {
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// If set, applied after the opening, which also gives its subject. The result
 	// is then that of the Admit.
-	Admit         *Admit `protobuf:"bytes,2,opt,name=admit,proto3" json:"admit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admit *Admit `protobuf:"bytes,2,opt,name=admit,proto3" json:"admit,omitempty"`
+	// The length of the history at a time when the proposer's replica had neither
+	// a record of the transaction nor the transaction itself. It spares the
+	// replicas a search of the earlier records. Zero states nothing.
+	SearchedRecordCount uint64 `protobuf:"varint,3,opt,name=searched_record_count,json=searchedRecordCount,proto3" json:"searched_record_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GrantedOpening) Reset() {
@@ -2245,6 +2369,13 @@ func (x *GrantedOpening) GetAdmit() *Admit {
 		return x.Admit
 	}
 	return nil
+}
+
+func (x *GrantedOpening) GetSearchedRecordCount() uint64 {
+	if x != nil {
+		return x.SearchedRecordCount
+	}
+	return 0
 }
 
 // GrantSequences gives the proposer sequence numbers under which it may reserve
@@ -3422,7 +3553,7 @@ type RenewLease struct {
 	AggregatorName string                 `protobuf:"bytes,1,opt,name=aggregator_name,json=aggregatorName,proto3" json:"aggregator_name,omitempty"`
 	Request        *LeaseRenewal          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The aggregator is of version 3, and cannot run a study that has an
-	// evaluation_interval.
+	// evaluation_interval or has_second_format.
 	LacksEvaluationSum bool `protobuf:"varint,45,opt,name=lacks_evaluation_sum,json=lacksEvaluationSum,proto3" json:"lacks_evaluation_sum,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -3842,8 +3973,15 @@ type CreateStudy struct {
 	Grant *StudyGrant `protobuf:"bytes,90,opt,name=grant,proto3" json:"grant,omitempty"`
 	// As in pomona.v1.Study, until SetStudyState replaces it.
 	MaxDeniedPercent uint32 `protobuf:"varint,91,opt,name=max_denied_percent,json=maxDeniedPercent,proto3" json:"max_denied_percent,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional from version 4. The study's first tuning.
+	Tuning *v1.Tuning `protobuf:"bytes,110,opt,name=tuning,proto3" json:"tuning,omitempty"`
+	// The specification has format_version 2, which version 3 cannot parse.
+	HasSecondFormat bool `protobuf:"varint,46,opt,name=has_second_format,json=hasSecondFormat,proto3" json:"has_second_format,omitempty"`
+	// From version 4: the training code, which is kept as long as the study. Its
+	// chunks have no kind, so the archive's log has their data.
+	Bundle        *Blob `protobuf:"bytes,100,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateStudy) Reset() {
@@ -3972,6 +4110,27 @@ func (x *CreateStudy) GetMaxDeniedPercent() uint32 {
 		return x.MaxDeniedPercent
 	}
 	return 0
+}
+
+func (x *CreateStudy) GetTuning() *v1.Tuning {
+	if x != nil {
+		return x.Tuning
+	}
+	return nil
+}
+
+func (x *CreateStudy) GetHasSecondFormat() bool {
+	if x != nil {
+		return x.HasSecondFormat
+	}
+	return false
+}
+
+func (x *CreateStudy) GetBundle() *Blob {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
 }
 
 type ReleaseModel struct {
@@ -5128,11 +5287,14 @@ type StudyRecord struct {
 	PeakDeniedPercent uint32 `protobuf:"varint,91,opt,name=peak_denied_percent,json=peakDeniedPercent,proto3" json:"peak_denied_percent,omitempty"`
 	FailureReason     string `protobuf:"bytes,92,opt,name=failure_reason,json=failureReason,proto3" json:"failure_reason,omitempty"`
 	// If not zero, replaces definition.max_denied_percent.
-	AcceptedDeniedPercent   uint32 `protobuf:"varint,93,opt,name=accepted_denied_percent,json=acceptedDeniedPercent,proto3" json:"accepted_denied_percent,omitempty"`
-	IsDeniedPercentComplete bool   `protobuf:"varint,94,opt,name=is_denied_percent_complete,json=isDeniedPercentComplete,proto3" json:"is_denied_percent_complete,omitempty"`
-	MeasuredRoundCount      uint64 `protobuf:"varint,95,opt,name=measured_round_count,json=measuredRoundCount,proto3" json:"measured_round_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	AcceptedDeniedPercent   uint32     `protobuf:"varint,93,opt,name=accepted_denied_percent,json=acceptedDeniedPercent,proto3" json:"accepted_denied_percent,omitempty"`
+	IsDeniedPercentComplete bool       `protobuf:"varint,94,opt,name=is_denied_percent_complete,json=isDeniedPercentComplete,proto3" json:"is_denied_percent_complete,omitempty"`
+	MeasuredRoundCount      uint64     `protobuf:"varint,95,opt,name=measured_round_count,json=measuredRoundCount,proto3" json:"measured_round_count,omitempty"`
+	Tuning                  *v1.Tuning `protobuf:"bytes,110,opt,name=tuning,proto3" json:"tuning,omitempty"`
+	// It has a meaning only while committed_round is set.
+	CommittedTuning *v1.Tuning `protobuf:"bytes,111,opt,name=committed_tuning,json=committedTuning,proto3" json:"committed_tuning,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StudyRecord) Reset() {
@@ -5373,6 +5535,20 @@ func (x *StudyRecord) GetMeasuredRoundCount() uint64 {
 		return x.MeasuredRoundCount
 	}
 	return 0
+}
+
+func (x *StudyRecord) GetTuning() *v1.Tuning {
+	if x != nil {
+		return x.Tuning
+	}
+	return nil
+}
+
+func (x *StudyRecord) GetCommittedTuning() *v1.Tuning {
+	if x != nil {
+		return x.CommittedTuning
+	}
+	return nil
 }
 
 type ModelRecord struct {
@@ -5698,7 +5874,7 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/grant.proto\x1a\x1dpomona/state/v1/history.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\"\xe5\x0e\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/grant.proto\x1a\x1cpomona/state/v1/growth.proto\x1a\x1dpomona/state/v1/history.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x1cpomona/state/v1/tuning.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/bundle.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\x1a\x16pomona/v1/tuning.proto\"\xf1\x0f\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -5731,9 +5907,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\fupdate_grant\x18Z \x01(\v2\x1c.pomona.state.v1.UpdateGrantH\x00R\vupdateGrant\x12>\n" +
 	"\vclose_grant\x18[ \x01(\v2\x1b.pomona.state.v1.CloseGrantH\x00R\n" +
 	"closeGrant\x12]\n" +
-	"\x16record_project_changes\x18\\ \x01(\v2%.pomona.state.v1.RecordProjectChangesH\x00R\x14recordProjectChanges\x12D\n" +
+	"\x16record_project_changes\x18\\ \x01(\v2%.pomona.state.v1.RecordProjectChangesH\x00R\x14recordProjectChanges\x12A\n" +
+	"\fupdate_study\x18n \x01(\v2\x1c.pomona.state.v1.UpdateStudyH\x00R\vupdateStudy\x12G\n" +
+	"\x0edelegate_names\x182 \x01(\v2\x1e.pomona.state.v1.DelegateNamesH\x00R\rdelegateNames\x12D\n" +
 	"\x0fattached_chunks\x18< \x03(\v2\x1b.pomona.state.v1.StageChunkR\x0eattachedChunksB\v\n" +
-	"\toperation\"\xad\f\n" +
+	"\toperation\"\xa8\r\n" +
 	"\rDecisionQuery\x12;\n" +
 	"\vget_outcome\x18\x01 \x01(\v2\x18.pomona.state.v1.SubjectH\x00R\n" +
 	"getOutcome\x12D\n" +
@@ -5757,7 +5935,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"read_chunk\x18< \x01(\v2\x1a.pomona.state.v1.ReadChunkH\x00R\treadChunk\x12A\n" +
 	"\fread_history\x18P \x01(\v2\x1c.pomona.state.v1.ReadHistoryH\x00R\vreadHistory\x12A\n" +
 	"\fderive_salts\x18Q \x01(\v2\x1c.pomona.state.v1.DeriveSaltsH\x00R\vderiveSalts\x12N\n" +
-	"\x11list_open_studies\x18Z \x01(\v2 .pomona.state.v1.ListOpenStudiesH\x00R\x0flistOpenStudies\x129\n" +
+	"\x11list_open_studies\x18Z \x01(\v2 .pomona.state.v1.ListOpenStudiesH\x00R\x0flistOpenStudies\x12<\n" +
+	"\n" +
+	"get_bundle\x18d \x01(\v2\x1b.pomona.v1.GetBundleRequestH\x00R\tgetBundle\x12;\n" +
+	"\n" +
+	"find_owner\x182 \x01(\v2\x1a.pomona.state.v1.FindOwnerH\x00R\tfindOwner\x129\n" +
 	"\n" +
 	"study_page\x18F \x01(\v2\x1a.pomona.state.v1.StudyPageR\tstudyPage\x12%\n" +
 	"\x0eignores_sealed\x18R \x01(\bR\rignoresSealed\x12*\n" +
@@ -5766,7 +5948,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\tStudyPage\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xb1\x0e\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\x83\x10\n" +
 	"\x0eDecisionResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.pomona.v1.OutcomeR\aoutcome\x12>\n" +
@@ -5806,7 +5988,12 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\fhistory_page\x18P \x01(\v2\x1c.pomona.state.v1.HistoryPageR\vhistoryPage\x125\n" +
 	"\x06sealed\x18Q \x01(\v2\x1d.pomona.state.v1.SealedLookupR\x06sealed\x12B\n" +
 	"\rdropped_study\x18R \x01(\v2\x1d.pomona.state.v1.DroppedStudyR\fdroppedStudy\x12?\n" +
-	"\fgrant_result\x18Z \x01(\v2\x1c.pomona.state.v1.GrantResultR\vgrantResult\"\x81\x01\n" +
+	"\fgrant_result\x18Z \x01(\v2\x1c.pomona.state.v1.GrantResultR\vgrantResult\x12-\n" +
+	"\x06bundle\x18d \x01(\v2\x15.pomona.state.v1.BlobR\x06bundle\x120\n" +
+	"\x14decision_group_count\x182 \x01(\rR\x12decisionGroupCount\x12'\n" +
+	"\x0fdelegated_count\x183 \x01(\rR\x0edelegatedCount\x12\x19\n" +
+	"\bhas_name\x184 \x01(\bR\ahasName\x12+\n" +
+	"\x11required_manifest\x185 \x01(\x04R\x10requiredManifest\"\x81\x01\n" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
@@ -5844,14 +6031,15 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x04kind\x18F \x01(\x0e2\x19.pomona.state.v1.BlobKindR\x04kind\x12!\n" +
 	"\fdata_omitted\x18G \x01(\bR\vdataOmitted\"A\n" +
 	"\fRestoreChunk\x121\n" +
-	"\x05chunk\x18\x01 \x01(\v2\x1b.pomona.state.v1.StageChunkR\x05chunk\"\xdf\x01\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x1b.pomona.state.v1.StageChunkR\x05chunk\"\x89\x02\n" +
 	"\fRestoreGroup\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\tR\trestoreId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x127\n" +
 	"\astudies\x18\x03 \x03(\v2\x1d.pomona.state.v1.StudyRestoreR\astudies\x12)\n" +
 	"\x10charging_studies\x18\x04 \x03(\tR\x0fchargingStudies\x12%\n" +
-	"\x0epauses_studies\x18\x05 \x01(\bR\rpausesStudies\"\x9d\x02\n" +
+	"\x0epauses_studies\x18\x05 \x01(\bR\rpausesStudies\x12(\n" +
+	"\x10lost_key_digests\x18\x06 \x03(\fR\x0elostKeyDigests\"\x9d\x02\n" +
 	"\fStudyRestore\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12G\n" +
 	"\x10recovered_models\x18\x02 \x03(\v2\x1c.pomona.state.v1.ModelRecordR\x0frecoveredModels\x124\n" +
@@ -5875,10 +6063,11 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0fmin_shard_count\x18% \x01(\rR\rminShardCount\x12\x1f\n" +
 	"\vfloor_units\x18Z \x03(\x04R\n" +
 	"floorUnits\x129\n" +
-	"\agranted\x18< \x01(\v2\x1f.pomona.state.v1.GrantedOpeningR\agranted\"Z\n" +
+	"\agranted\x18< \x01(\v2\x1f.pomona.state.v1.GrantedOpeningR\agranted\"\x8e\x01\n" +
 	"\x0eGrantedOpening\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +
-	"\x05admit\x18\x02 \x01(\v2\x16.pomona.state.v1.AdmitR\x05admit\"X\n" +
+	"\x05admit\x18\x02 \x01(\v2\x16.pomona.state.v1.AdmitR\x05admit\x122\n" +
+	"\x15searched_record_count\x18\x03 \x01(\x04R\x13searchedRecordCount\"X\n" +
 	"\x0eGrantSequences\x12%\n" +
 	"\x0esequence_count\x18\x01 \x01(\rR\rsequenceCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -6010,7 +6199,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xba\x04\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xc0\x05\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -6026,7 +6215,10 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0eceiling_shares\x18\x14 \x03(\x01R\rceilingShares\x12%\n" +
 	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\x121\n" +
 	"\x05grant\x18Z \x01(\v2\x1b.pomona.state.v1.StudyGrantR\x05grant\x12,\n" +
-	"\x12max_denied_percent\x18[ \x01(\rR\x10maxDeniedPercent\"\xfd\x04\n" +
+	"\x12max_denied_percent\x18[ \x01(\rR\x10maxDeniedPercent\x12)\n" +
+	"\x06tuning\x18n \x01(\v2\x11.pomona.v1.TuningR\x06tuning\x12*\n" +
+	"\x11has_second_format\x18. \x01(\bR\x0fhasSecondFormat\x12-\n" +
+	"\x06bundle\x18d \x01(\v2\x15.pomona.state.v1.BlobR\x06bundle\"\xfd\x04\n" +
 	"\fReleaseModel\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x12%\n" +
@@ -6121,7 +6313,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"deadlineMs\x12\x1a\n" +
 	"\breceived\x18\x03 \x03(\bR\breceived\x12!\n" +
 	"\fawaits_clock\x18\x04 \x01(\bR\vawaitsClock\x12\x16\n" +
-	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\x99\v\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenant\"\x82\f\n" +
 	"\vStudyRecord\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.pomona.state.v1.CreateStudyR\n" +
@@ -6157,7 +6349,9 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0efailure_reason\x18\\ \x01(\tR\rfailureReason\x126\n" +
 	"\x17accepted_denied_percent\x18] \x01(\rR\x15acceptedDeniedPercent\x12;\n" +
 	"\x1ais_denied_percent_complete\x18^ \x01(\bR\x17isDeniedPercentComplete\x120\n" +
-	"\x14measured_round_count\x18_ \x01(\x04R\x12measuredRoundCount\"\xba\x02\n" +
+	"\x14measured_round_count\x18_ \x01(\x04R\x12measuredRoundCount\x12)\n" +
+	"\x06tuning\x18n \x01(\v2\x11.pomona.v1.TuningR\x06tuning\x12<\n" +
+	"\x10committed_tuning\x18o \x01(\v2\x11.pomona.v1.TuningR\x0fcommittedTuning\"\xba\x02\n" +
 	"\vModelRecord\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.pomona.v1.ModelVersionR\bmetadata\x12/\n" +
 	"\aweights\x18\x02 \x01(\v2\x15.pomona.state.v1.BlobR\aweights\x123\n" +
@@ -6275,48 +6469,53 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*UpdateGrant)(nil),                  // 61: pomona.state.v1.UpdateGrant
 	(*CloseGrant)(nil),                   // 62: pomona.state.v1.CloseGrant
 	(*RecordProjectChanges)(nil),         // 63: pomona.state.v1.RecordProjectChanges
-	(*v1.GetStudyRequest)(nil),           // 64: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 65: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 66: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 67: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 68: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 69: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 70: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 71: pomona.state.v1.ListAccessRecords
-	(*v1.ListPoliciesRequest)(nil),       // 72: pomona.v1.ListPoliciesRequest
-	(*ReadHistory)(nil),                  // 73: pomona.state.v1.ReadHistory
-	(*DeriveSalts)(nil),                  // 74: pomona.state.v1.DeriveSalts
-	(*ListOpenStudies)(nil),              // 75: pomona.state.v1.ListOpenStudies
-	(*v1.Error)(nil),                     // 76: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 77: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 78: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 79: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 80: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 81: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 82: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 83: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 84: pomona.v1.ListAuditRecordsResponse
-	(*v1.LeasePeer)(nil),                 // 85: pomona.v1.LeasePeer
-	(*v1.ListAccessRecordsResponse)(nil), // 86: pomona.v1.ListAccessRecordsResponse
-	(*HistoryPage)(nil),                  // 87: pomona.state.v1.HistoryPage
-	(*SealedLookup)(nil),                 // 88: pomona.state.v1.SealedLookup
-	(*DroppedStudy)(nil),                 // 89: pomona.state.v1.DroppedStudy
-	(*GrantResult)(nil),                  // 90: pomona.state.v1.GrantResult
-	(*v1.AttemptID)(nil),                 // 91: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 92: pomona.v1.TransactionID
-	(*Exhaustion)(nil),                   // 93: pomona.state.v1.Exhaustion
-	(*v1.SurvivorCertificate)(nil),       // 94: pomona.v1.SurvivorCertificate
-	(*v1.Policy)(nil),                    // 95: pomona.v1.Policy
-	(v1.LeaseMode)(0),                    // 96: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 97: pomona.v1.StudyState
-	(*StudyGrant)(nil),                   // 98: pomona.state.v1.StudyGrant
-	(*v1.Evaluation)(nil),                // 99: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 100: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 101: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 102: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 103: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 104: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 105: pomona.v1.ModelVersion
+	(*UpdateStudy)(nil),                  // 64: pomona.state.v1.UpdateStudy
+	(*DelegateNames)(nil),                // 65: pomona.state.v1.DelegateNames
+	(*v1.GetStudyRequest)(nil),           // 66: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 67: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 68: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 69: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 70: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 71: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 72: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 73: pomona.state.v1.ListAccessRecords
+	(*v1.ListPoliciesRequest)(nil),       // 74: pomona.v1.ListPoliciesRequest
+	(*ReadHistory)(nil),                  // 75: pomona.state.v1.ReadHistory
+	(*DeriveSalts)(nil),                  // 76: pomona.state.v1.DeriveSalts
+	(*ListOpenStudies)(nil),              // 77: pomona.state.v1.ListOpenStudies
+	(*v1.GetBundleRequest)(nil),          // 78: pomona.v1.GetBundleRequest
+	(*FindOwner)(nil),                    // 79: pomona.state.v1.FindOwner
+	(*v1.Error)(nil),                     // 80: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 81: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 82: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 83: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 84: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 85: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 86: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 87: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 88: pomona.v1.ListAuditRecordsResponse
+	(*v1.LeasePeer)(nil),                 // 89: pomona.v1.LeasePeer
+	(*v1.ListAccessRecordsResponse)(nil), // 90: pomona.v1.ListAccessRecordsResponse
+	(*HistoryPage)(nil),                  // 91: pomona.state.v1.HistoryPage
+	(*SealedLookup)(nil),                 // 92: pomona.state.v1.SealedLookup
+	(*DroppedStudy)(nil),                 // 93: pomona.state.v1.DroppedStudy
+	(*GrantResult)(nil),                  // 94: pomona.state.v1.GrantResult
+	(*v1.AttemptID)(nil),                 // 95: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 96: pomona.v1.TransactionID
+	(*Exhaustion)(nil),                   // 97: pomona.state.v1.Exhaustion
+	(*v1.SurvivorCertificate)(nil),       // 98: pomona.v1.SurvivorCertificate
+	(*v1.Policy)(nil),                    // 99: pomona.v1.Policy
+	(v1.LeaseMode)(0),                    // 100: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 101: pomona.v1.StudyState
+	(*StudyGrant)(nil),                   // 102: pomona.state.v1.StudyGrant
+	(*v1.Tuning)(nil),                    // 103: pomona.v1.Tuning
+	(*v1.Evaluation)(nil),                // 104: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 105: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 106: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 107: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 108: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 109: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 110: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	9,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -6345,131 +6544,140 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	61,  // 23: pomona.state.v1.DecisionCommand.update_grant:type_name -> pomona.state.v1.UpdateGrant
 	62,  // 24: pomona.state.v1.DecisionCommand.close_grant:type_name -> pomona.state.v1.CloseGrant
 	63,  // 25: pomona.state.v1.DecisionCommand.record_project_changes:type_name -> pomona.state.v1.RecordProjectChanges
-	11,  // 26: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
-	6,   // 27: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	40,  // 28: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	42,  // 29: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	64,  // 30: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	65,  // 31: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	66,  // 32: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	67,  // 33: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	68,  // 34: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	44,  // 35: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	47,  // 36: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	69,  // 37: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	70,  // 38: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	71,  // 39: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	46,  // 40: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	72,  // 41: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
-	58,  // 42: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	73,  // 43: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
-	74,  // 44: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
-	75,  // 45: pomona.state.v1.DecisionQuery.list_open_studies:type_name -> pomona.state.v1.ListOpenStudies
-	4,   // 46: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
-	76,  // 47: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	77,  // 48: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	7,   // 49: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	78,  // 50: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	79,  // 51: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	41,  // 52: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	43,  // 53: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	80,  // 54: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	81,  // 55: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	82,  // 56: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	83,  // 57: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	48,  // 58: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	84,  // 59: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	85,  // 60: pomona.state.v1.DecisionResult.lease_peers:type_name -> pomona.v1.LeasePeer
-	86,  // 61: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	28,  // 62: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
-	18,  // 63: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	10,  // 64: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	10,  // 65: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	10,  // 66: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
-	10,  // 67: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	87,  // 68: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
-	88,  // 69: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
-	89,  // 70: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
-	90,  // 71: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
-	91,  // 72: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	92,  // 73: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	8,   // 74: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	8,   // 75: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	10,  // 76: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	0,   // 77: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
-	11,  // 78: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
-	14,  // 79: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
-	55,  // 80: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 81: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
-	92,  // 82: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	19,  // 83: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	20,  // 84: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	16,  // 85: pomona.state.v1.OpenTransaction.granted:type_name -> pomona.state.v1.GrantedOpening
-	24,  // 86: pomona.state.v1.GrantedOpening.admit:type_name -> pomona.state.v1.Admit
-	8,   // 87: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	92,  // 88: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	20,  // 89: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	22,  // 90: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	6,   // 91: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 92: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	20,  // 93: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	93,  // 94: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
-	6,   // 95: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	10,  // 96: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	26,  // 97: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	8,   // 98: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	20,  // 99: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	94,  // 100: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	10,  // 101: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	10,  // 102: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	29,  // 103: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	10,  // 104: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	95,  // 105: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
-	10,  // 106: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	6,   // 107: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	32,  // 108: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	34,  // 109: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	96,  // 110: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	97,  // 111: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	91,  // 112: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 113: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	98,  // 114: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
-	91,  // 115: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 116: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	10,  // 117: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	99,  // 118: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	100, // 119: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	10,  // 120: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
-	101, // 121: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	10,  // 122: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
-	1,   // 123: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	32,  // 124: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	102, // 125: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	103, // 126: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	69,  // 127: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	32,  // 128: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	56,  // 129: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	77,  // 130: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	7,   // 131: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	104, // 132: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	10,  // 133: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	38,  // 134: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	97,  // 135: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	26,  // 136: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	55,  // 137: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 138: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	101, // 139: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	105, // 140: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	10,  // 141: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	10,  // 142: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	10,  // 143: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
-	10,  // 144: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
-	10,  // 145: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	64,  // 26: pomona.state.v1.DecisionCommand.update_study:type_name -> pomona.state.v1.UpdateStudy
+	65,  // 27: pomona.state.v1.DecisionCommand.delegate_names:type_name -> pomona.state.v1.DelegateNames
+	11,  // 28: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	6,   // 29: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	40,  // 30: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	42,  // 31: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	66,  // 32: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	67,  // 33: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	68,  // 34: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	69,  // 35: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	70,  // 36: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	44,  // 37: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	47,  // 38: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	71,  // 39: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	72,  // 40: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	73,  // 41: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	46,  // 42: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	74,  // 43: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
+	58,  // 44: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	75,  // 45: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
+	76,  // 46: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
+	77,  // 47: pomona.state.v1.DecisionQuery.list_open_studies:type_name -> pomona.state.v1.ListOpenStudies
+	78,  // 48: pomona.state.v1.DecisionQuery.get_bundle:type_name -> pomona.v1.GetBundleRequest
+	79,  // 49: pomona.state.v1.DecisionQuery.find_owner:type_name -> pomona.state.v1.FindOwner
+	4,   // 50: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
+	80,  // 51: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	81,  // 52: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	7,   // 53: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	82,  // 54: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	83,  // 55: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	41,  // 56: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	43,  // 57: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	84,  // 58: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	85,  // 59: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	86,  // 60: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	87,  // 61: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	48,  // 62: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	88,  // 63: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	89,  // 64: pomona.state.v1.DecisionResult.lease_peers:type_name -> pomona.v1.LeasePeer
+	90,  // 65: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	28,  // 66: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
+	18,  // 67: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	10,  // 68: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	10,  // 69: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	10,  // 70: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
+	10,  // 71: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	91,  // 72: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
+	92,  // 73: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
+	93,  // 74: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
+	94,  // 75: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
+	10,  // 76: pomona.state.v1.DecisionResult.bundle:type_name -> pomona.state.v1.Blob
+	95,  // 77: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	96,  // 78: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	8,   // 79: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	8,   // 80: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	10,  // 81: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	0,   // 82: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
+	11,  // 83: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
+	14,  // 84: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
+	55,  // 85: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 86: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
+	96,  // 87: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	19,  // 88: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	20,  // 89: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	16,  // 90: pomona.state.v1.OpenTransaction.granted:type_name -> pomona.state.v1.GrantedOpening
+	24,  // 91: pomona.state.v1.GrantedOpening.admit:type_name -> pomona.state.v1.Admit
+	8,   // 92: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	96,  // 93: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	20,  // 94: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	22,  // 95: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	6,   // 96: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 97: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	20,  // 98: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	97,  // 99: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
+	6,   // 100: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	10,  // 101: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	26,  // 102: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	8,   // 103: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	20,  // 104: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	98,  // 105: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10,  // 106: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	10,  // 107: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	29,  // 108: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	10,  // 109: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	99,  // 110: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	10,  // 111: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	6,   // 112: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	32,  // 113: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	34,  // 114: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	100, // 115: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	101, // 116: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	95,  // 117: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 118: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	102, // 119: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
+	103, // 120: pomona.state.v1.CreateStudy.tuning:type_name -> pomona.v1.Tuning
+	10,  // 121: pomona.state.v1.CreateStudy.bundle:type_name -> pomona.state.v1.Blob
+	95,  // 122: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 123: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	10,  // 124: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	104, // 125: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	105, // 126: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	10,  // 127: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
+	106, // 128: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	10,  // 129: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
+	1,   // 130: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	32,  // 131: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	107, // 132: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	108, // 133: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	71,  // 134: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	32,  // 135: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	56,  // 136: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	81,  // 137: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 138: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	109, // 139: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 140: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	38,  // 141: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	101, // 142: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	26,  // 143: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	55,  // 144: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 145: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	106, // 146: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	103, // 147: pomona.state.v1.StudyRecord.tuning:type_name -> pomona.v1.Tuning
+	103, // 148: pomona.state.v1.StudyRecord.committed_tuning:type_name -> pomona.v1.Tuning
+	110, // 149: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 150: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 151: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 152: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
+	10,  // 153: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
+	10,  // 154: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	155, // [155:155] is the sub-list for method output_type
+	155, // [155:155] is the sub-list for method input_type
+	155, // [155:155] is the sub-list for extension type_name
+	155, // [155:155] is the sub-list for extension extendee
+	0,   // [0:155] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -6478,8 +6686,10 @@ func file_pomona_state_v1_decision_proto_init() {
 		return
 	}
 	file_pomona_state_v1_grant_proto_init()
+	file_pomona_state_v1_growth_proto_init()
 	file_pomona_state_v1_history_proto_init()
 	file_pomona_state_v1_shard_proto_init()
+	file_pomona_state_v1_tuning_proto_init()
 	file_pomona_state_v1_decision_proto_msgTypes[0].OneofWrappers = []any{
 		(*DecisionCommand_AdvanceClock)(nil),
 		(*DecisionCommand_StageChunk)(nil),
@@ -6507,6 +6717,8 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_UpdateGrant)(nil),
 		(*DecisionCommand_CloseGrant)(nil),
 		(*DecisionCommand_RecordProjectChanges)(nil),
+		(*DecisionCommand_UpdateStudy)(nil),
+		(*DecisionCommand_DelegateNames)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[1].OneofWrappers = []any{
 		(*DecisionQuery_GetOutcome)(nil),
@@ -6528,6 +6740,8 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionQuery_ReadHistory)(nil),
 		(*DecisionQuery_DeriveSalts)(nil),
 		(*DecisionQuery_ListOpenStudies)(nil),
+		(*DecisionQuery_GetBundle)(nil),
+		(*DecisionQuery_FindOwner)(nil),
 	}
 	file_pomona_state_v1_decision_proto_msgTypes[4].OneofWrappers = []any{
 		(*Subject_Attempt)(nil),

@@ -43,6 +43,9 @@ const (
 	// LedgerServiceUpdateNodesProcedure is the fully-qualified name of the LedgerService's UpdateNodes
 	// RPC.
 	LedgerServiceUpdateNodesProcedure = "/pomona.v1.LedgerService/UpdateNodes"
+	// LedgerServiceAddDecisionGroupsProcedure is the fully-qualified name of the LedgerService's
+	// AddDecisionGroups RPC.
+	LedgerServiceAddDecisionGroupsProcedure = "/pomona.v1.LedgerService/AddDecisionGroups"
 	// LedgerServiceExcuseNodeProcedure is the fully-qualified name of the LedgerService's ExcuseNode
 	// RPC.
 	LedgerServiceExcuseNodeProcedure = "/pomona.v1.LedgerService/ExcuseNode"
@@ -138,8 +141,13 @@ const (
 	// LedgerServiceCreateStudyProcedure is the fully-qualified name of the LedgerService's CreateStudy
 	// RPC.
 	LedgerServiceCreateStudyProcedure = "/pomona.v1.LedgerService/CreateStudy"
+	// LedgerServiceStageInitialWeightsProcedure is the fully-qualified name of the LedgerService's
+	// StageInitialWeights RPC.
+	LedgerServiceStageInitialWeightsProcedure = "/pomona.v1.LedgerService/StageInitialWeights"
 	// LedgerServiceGetStudyProcedure is the fully-qualified name of the LedgerService's GetStudy RPC.
 	LedgerServiceGetStudyProcedure = "/pomona.v1.LedgerService/GetStudy"
+	// LedgerServiceGetBundleProcedure is the fully-qualified name of the LedgerService's GetBundle RPC.
+	LedgerServiceGetBundleProcedure = "/pomona.v1.LedgerService/GetBundle"
 	// LedgerServiceLocateStudiesProcedure is the fully-qualified name of the LedgerService's
 	// LocateStudies RPC.
 	LedgerServiceLocateStudiesProcedure = "/pomona.v1.LedgerService/LocateStudies"
@@ -149,6 +157,9 @@ const (
 	// LedgerServiceSetStudyStateProcedure is the fully-qualified name of the LedgerService's
 	// SetStudyState RPC.
 	LedgerServiceSetStudyStateProcedure = "/pomona.v1.LedgerService/SetStudyState"
+	// LedgerServiceUpdateStudyProcedure is the fully-qualified name of the LedgerService's UpdateStudy
+	// RPC.
+	LedgerServiceUpdateStudyProcedure = "/pomona.v1.LedgerService/UpdateStudy"
 	// LedgerServiceListAttemptsProcedure is the fully-qualified name of the LedgerService's
 	// ListAttempts RPC.
 	LedgerServiceListAttemptsProcedure = "/pomona.v1.LedgerService/ListAttempts"
@@ -183,8 +194,9 @@ const (
 	// LedgerServiceAbortAttemptProcedure is the fully-qualified name of the LedgerService's
 	// AbortAttempt RPC.
 	LedgerServiceAbortAttemptProcedure = "/pomona.v1.LedgerService/AbortAttempt"
-	// LedgerServiceStageSumProcedure is the fully-qualified name of the LedgerService's StageSum RPC.
-	LedgerServiceStageSumProcedure = "/pomona.v1.LedgerService/StageSum"
+	// LedgerServiceStageRoundValueProcedure is the fully-qualified name of the LedgerService's
+	// StageRoundValue RPC.
+	LedgerServiceStageRoundValueProcedure = "/pomona.v1.LedgerService/StageRoundValue"
 	// LedgerServiceCommitAttemptProcedure is the fully-qualified name of the LedgerService's
 	// CommitAttempt RPC.
 	LedgerServiceCommitAttemptProcedure = "/pomona.v1.LedgerService/CommitAttempt"
@@ -210,6 +222,8 @@ type LedgerServiceClient interface {
 	GetReadiness(context.Context, *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error)
 	// Adds, drains and removes ledger nodes. Operator.
 	UpdateNodes(context.Context, *v1.UpdateNodesRequest) (*v1.UpdateNodesResponse, error)
+	// Adds decision groups, which share the new studies and transactions. Operator.
+	AddDecisionGroups(context.Context, *v1.AddDecisionGroupsRequest) (*v1.AddDecisionGroupsResponse, error)
 	// Lets replicas recover without a node that is lost and fenced. It needs no
 	// group to have a leader. Operator.
 	ExcuseNode(context.Context, *v1.ExcuseNodeRequest) (*v1.ExcuseNodeResponse, error)
@@ -259,7 +273,7 @@ type LedgerServiceClient interface {
 	GetUploadCharge(context.Context, *v1.GetUploadChargeRequest) (*v1.GetUploadChargeResponse, error)
 	// Counts one shard's patients by their remaining allowance. Operator, auditor.
 	GetAllowanceHistogram(context.Context, *v1.GetAllowanceHistogramRequest) (*v1.GetAllowanceHistogramResponse, error)
-	// Returns the patients that a hospital enrolled on one shard. Aggregator.
+	// Returns the patients that some hospitals enrolled on one shard. Aggregator.
 	GetEnrollment(context.Context, *v1.GetEnrollmentRequest) (*v1.GetEnrollmentResponse, error)
 	// Opens a direct transaction, and holds its cost on each patient with enough budget.
 	// The same request returns the first answer until the transaction ends, and
@@ -284,20 +298,29 @@ type LedgerServiceClient interface {
 	// Returns the projects, their open grants and the pools. Operator, auditor,
 	// hospital, researcher.
 	ListProjects(context.Context, *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error)
-	// Returns a project with all of its grants. Operator, auditor, hospital, a
-	// researcher who owns it.
+	// Returns a project with all of its grants. Operator, auditor, hospital,
+	// client, a researcher who owns it.
 	GetProject(context.Context, *v1.GetProjectRequest) (*v1.GetProjectResponse, error)
 	// Grants a study its planned cost from its project, and creates it. Operator,
 	// researcher.
 	CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error)
+	// Replicates a part of a study's initial weights, before its CreateStudy. Needs
+	// cluster version 4. Operator, researcher.
+	StageInitialWeights(context.Context, *v1.StageInitialWeightsRequest) (*v1.StageInitialWeightsResponse, error)
 	// Every role but ledger node.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
+	// Returns a study's training code. Operator, auditor, hospital, client, the
+	// researcher who owns the study.
+	GetBundle(context.Context, *v1.GetBundleRequest) (*v1.GetBundleResponse, error)
 	// Returns the states and lease holders of several studies. Client, relay.
 	LocateStudies(context.Context, *v1.LocateStudiesRequest) (*v1.LocateStudiesResponse, error)
 	// Operator, auditor, hospital, researcher.
 	ListStudies(context.Context, *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error)
 	// Pauses, resumes or stops a study. Operator, the researcher who owns it.
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
+	// Changes a study's tuning, and records that in the audit log. Needs cluster
+	// version 4. Operator, the researcher who owns the study.
+	UpdateStudy(context.Context, *v1.UpdateStudyRequest) (*v1.UpdateStudyResponse, error)
 	// Operator, auditor, the researcher who owns the study.
 	ListAttempts(context.Context, *v1.ListAttemptsRequest) (*v1.ListAttemptsResponse, error)
 	// Operator, auditor, hospital, aggregator, the researcher who owns the study.
@@ -325,8 +348,9 @@ type LedgerServiceClient interface {
 	ReserveAttempt(context.Context, *v1.ReserveAttemptRequest) (*v1.ReserveAttemptResponse, error)
 	// Ends an undecided attempt with no charge. Aggregator.
 	AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error)
-	// Replicates the start of a masked sum before its commit. Aggregator.
-	StageSum(context.Context, *v1.StageSumRequest) (*v1.StageSumResponse, error)
+	// Replicates a part of a masked sum or a model, before the call that refers to it.
+	// Needs cluster version 4. Aggregator.
+	StageRoundValue(context.Context, *v1.StageRoundValueRequest) (*v1.StageRoundValueResponse, error)
 	// Charges the round, and stores its sealed sum. Aggregator.
 	CommitAttempt(context.Context, *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error)
 	// Reads a round that is charged and not yet released. Aggregator, trustee.
@@ -371,6 +395,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceUpdateNodesProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("UpdateNodes")),
+			connect.WithClientOptions(opts...),
+		),
+		addDecisionGroups: connect.NewClient[v1.AddDecisionGroupsRequest, v1.AddDecisionGroupsResponse](
+			httpClient,
+			baseURL+LedgerServiceAddDecisionGroupsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("AddDecisionGroups")),
 			connect.WithClientOptions(opts...),
 		),
 		excuseNode: connect.NewClient[v1.ExcuseNodeRequest, v1.ExcuseNodeResponse](
@@ -565,10 +595,22 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("CreateStudy")),
 			connect.WithClientOptions(opts...),
 		),
+		stageInitialWeights: connect.NewClient[v1.StageInitialWeightsRequest, v1.StageInitialWeightsResponse](
+			httpClient,
+			baseURL+LedgerServiceStageInitialWeightsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("StageInitialWeights")),
+			connect.WithClientOptions(opts...),
+		),
 		getStudy: connect.NewClient[v1.GetStudyRequest, v1.GetStudyResponse](
 			httpClient,
 			baseURL+LedgerServiceGetStudyProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetStudy")),
+			connect.WithClientOptions(opts...),
+		),
+		getBundle: connect.NewClient[v1.GetBundleRequest, v1.GetBundleResponse](
+			httpClient,
+			baseURL+LedgerServiceGetBundleProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetBundle")),
 			connect.WithClientOptions(opts...),
 		),
 		locateStudies: connect.NewClient[v1.LocateStudiesRequest, v1.LocateStudiesResponse](
@@ -587,6 +629,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceSetStudyStateProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("SetStudyState")),
+			connect.WithClientOptions(opts...),
+		),
+		updateStudy: connect.NewClient[v1.UpdateStudyRequest, v1.UpdateStudyResponse](
+			httpClient,
+			baseURL+LedgerServiceUpdateStudyProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("UpdateStudy")),
 			connect.WithClientOptions(opts...),
 		),
 		listAttempts: connect.NewClient[v1.ListAttemptsRequest, v1.ListAttemptsResponse](
@@ -661,10 +709,10 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("AbortAttempt")),
 			connect.WithClientOptions(opts...),
 		),
-		stageSum: connect.NewClient[v1.StageSumRequest, v1.StageSumResponse](
+		stageRoundValue: connect.NewClient[v1.StageRoundValueRequest, v1.StageRoundValueResponse](
 			httpClient,
-			baseURL+LedgerServiceStageSumProcedure,
-			connect.WithSchema(ledgerServiceMethods.ByName("StageSum")),
+			baseURL+LedgerServiceStageRoundValueProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("StageRoundValue")),
 			connect.WithClientOptions(opts...),
 		),
 		commitAttempt: connect.NewClient[v1.CommitAttemptRequest, v1.CommitAttemptResponse](
@@ -700,6 +748,7 @@ type ledgerServiceClient struct {
 	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getReadiness          *connect.Client[v1.GetReadinessRequest, v1.GetReadinessResponse]
 	updateNodes           *connect.Client[v1.UpdateNodesRequest, v1.UpdateNodesResponse]
+	addDecisionGroups     *connect.Client[v1.AddDecisionGroupsRequest, v1.AddDecisionGroupsResponse]
 	excuseNode            *connect.Client[v1.ExcuseNodeRequest, v1.ExcuseNodeResponse]
 	updateArchive         *connect.Client[v1.UpdateArchiveRequest, v1.UpdateArchiveResponse]
 	getManifest           *connect.Client[v1.GetManifestRequest, v1.GetManifestResponse]
@@ -732,10 +781,13 @@ type ledgerServiceClient struct {
 	listProjects          *connect.Client[v1.ListProjectsRequest, v1.ListProjectsResponse]
 	getProject            *connect.Client[v1.GetProjectRequest, v1.GetProjectResponse]
 	createStudy           *connect.Client[v1.CreateStudyRequest, v1.CreateStudyResponse]
+	stageInitialWeights   *connect.Client[v1.StageInitialWeightsRequest, v1.StageInitialWeightsResponse]
 	getStudy              *connect.Client[v1.GetStudyRequest, v1.GetStudyResponse]
+	getBundle             *connect.Client[v1.GetBundleRequest, v1.GetBundleResponse]
 	locateStudies         *connect.Client[v1.LocateStudiesRequest, v1.LocateStudiesResponse]
 	listStudies           *connect.Client[v1.ListStudiesRequest, v1.ListStudiesResponse]
 	setStudyState         *connect.Client[v1.SetStudyStateRequest, v1.SetStudyStateResponse]
+	updateStudy           *connect.Client[v1.UpdateStudyRequest, v1.UpdateStudyResponse]
 	listAttempts          *connect.Client[v1.ListAttemptsRequest, v1.ListAttemptsResponse]
 	getModel              *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
 	batchReads            *connect.Client[v1.BatchReadsRequest, v1.BatchReadsResponse]
@@ -748,7 +800,7 @@ type ledgerServiceClient struct {
 	openAttempt           *connect.Client[v1.OpenAttemptRequest, v1.OpenAttemptResponse]
 	reserveAttempt        *connect.Client[v1.ReserveAttemptRequest, v1.ReserveAttemptResponse]
 	abortAttempt          *connect.Client[v1.AbortAttemptRequest, v1.AbortAttemptResponse]
-	stageSum              *connect.Client[v1.StageSumRequest, v1.StageSumResponse]
+	stageRoundValue       *connect.Client[v1.StageRoundValueRequest, v1.StageRoundValueResponse]
 	commitAttempt         *connect.Client[v1.CommitAttemptRequest, v1.CommitAttemptResponse]
 	getCommittedRound     *connect.Client[v1.GetCommittedRoundRequest, v1.GetCommittedRoundResponse]
 	releaseModel          *connect.Client[v1.ReleaseModelRequest, v1.ReleaseModelResponse]
@@ -785,6 +837,15 @@ func (c *ledgerServiceClient) GetReadiness(ctx context.Context, req *v1.GetReadi
 // UpdateNodes calls pomona.v1.LedgerService.UpdateNodes.
 func (c *ledgerServiceClient) UpdateNodes(ctx context.Context, req *v1.UpdateNodesRequest) (*v1.UpdateNodesResponse, error) {
 	response, err := c.updateNodes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AddDecisionGroups calls pomona.v1.LedgerService.AddDecisionGroups.
+func (c *ledgerServiceClient) AddDecisionGroups(ctx context.Context, req *v1.AddDecisionGroupsRequest) (*v1.AddDecisionGroupsResponse, error) {
+	response, err := c.addDecisionGroups.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1079,9 +1140,27 @@ func (c *ledgerServiceClient) CreateStudy(ctx context.Context, req *v1.CreateStu
 	return nil, err
 }
 
+// StageInitialWeights calls pomona.v1.LedgerService.StageInitialWeights.
+func (c *ledgerServiceClient) StageInitialWeights(ctx context.Context, req *v1.StageInitialWeightsRequest) (*v1.StageInitialWeightsResponse, error) {
+	response, err := c.stageInitialWeights.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStudy calls pomona.v1.LedgerService.GetStudy.
 func (c *ledgerServiceClient) GetStudy(ctx context.Context, req *v1.GetStudyRequest) (*v1.GetStudyResponse, error) {
 	response, err := c.getStudy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBundle calls pomona.v1.LedgerService.GetBundle.
+func (c *ledgerServiceClient) GetBundle(ctx context.Context, req *v1.GetBundleRequest) (*v1.GetBundleResponse, error) {
+	response, err := c.getBundle.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1109,6 +1188,15 @@ func (c *ledgerServiceClient) ListStudies(ctx context.Context, req *v1.ListStudi
 // SetStudyState calls pomona.v1.LedgerService.SetStudyState.
 func (c *ledgerServiceClient) SetStudyState(ctx context.Context, req *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error) {
 	response, err := c.setStudyState.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateStudy calls pomona.v1.LedgerService.UpdateStudy.
+func (c *ledgerServiceClient) UpdateStudy(ctx context.Context, req *v1.UpdateStudyRequest) (*v1.UpdateStudyResponse, error) {
+	response, err := c.updateStudy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1223,9 +1311,9 @@ func (c *ledgerServiceClient) AbortAttempt(ctx context.Context, req *v1.AbortAtt
 	return nil, err
 }
 
-// StageSum calls pomona.v1.LedgerService.StageSum.
-func (c *ledgerServiceClient) StageSum(ctx context.Context, req *v1.StageSumRequest) (*v1.StageSumResponse, error) {
-	response, err := c.stageSum.CallUnary(ctx, connect.NewRequest(req))
+// StageRoundValue calls pomona.v1.LedgerService.StageRoundValue.
+func (c *ledgerServiceClient) StageRoundValue(ctx context.Context, req *v1.StageRoundValueRequest) (*v1.StageRoundValueResponse, error) {
+	response, err := c.stageRoundValue.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1280,6 +1368,8 @@ type LedgerServiceHandler interface {
 	GetReadiness(context.Context, *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error)
 	// Adds, drains and removes ledger nodes. Operator.
 	UpdateNodes(context.Context, *v1.UpdateNodesRequest) (*v1.UpdateNodesResponse, error)
+	// Adds decision groups, which share the new studies and transactions. Operator.
+	AddDecisionGroups(context.Context, *v1.AddDecisionGroupsRequest) (*v1.AddDecisionGroupsResponse, error)
 	// Lets replicas recover without a node that is lost and fenced. It needs no
 	// group to have a leader. Operator.
 	ExcuseNode(context.Context, *v1.ExcuseNodeRequest) (*v1.ExcuseNodeResponse, error)
@@ -1329,7 +1419,7 @@ type LedgerServiceHandler interface {
 	GetUploadCharge(context.Context, *v1.GetUploadChargeRequest) (*v1.GetUploadChargeResponse, error)
 	// Counts one shard's patients by their remaining allowance. Operator, auditor.
 	GetAllowanceHistogram(context.Context, *v1.GetAllowanceHistogramRequest) (*v1.GetAllowanceHistogramResponse, error)
-	// Returns the patients that a hospital enrolled on one shard. Aggregator.
+	// Returns the patients that some hospitals enrolled on one shard. Aggregator.
 	GetEnrollment(context.Context, *v1.GetEnrollmentRequest) (*v1.GetEnrollmentResponse, error)
 	// Opens a direct transaction, and holds its cost on each patient with enough budget.
 	// The same request returns the first answer until the transaction ends, and
@@ -1354,20 +1444,29 @@ type LedgerServiceHandler interface {
 	// Returns the projects, their open grants and the pools. Operator, auditor,
 	// hospital, researcher.
 	ListProjects(context.Context, *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error)
-	// Returns a project with all of its grants. Operator, auditor, hospital, a
-	// researcher who owns it.
+	// Returns a project with all of its grants. Operator, auditor, hospital,
+	// client, a researcher who owns it.
 	GetProject(context.Context, *v1.GetProjectRequest) (*v1.GetProjectResponse, error)
 	// Grants a study its planned cost from its project, and creates it. Operator,
 	// researcher.
 	CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error)
+	// Replicates a part of a study's initial weights, before its CreateStudy. Needs
+	// cluster version 4. Operator, researcher.
+	StageInitialWeights(context.Context, *v1.StageInitialWeightsRequest) (*v1.StageInitialWeightsResponse, error)
 	// Every role but ledger node.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
+	// Returns a study's training code. Operator, auditor, hospital, client, the
+	// researcher who owns the study.
+	GetBundle(context.Context, *v1.GetBundleRequest) (*v1.GetBundleResponse, error)
 	// Returns the states and lease holders of several studies. Client, relay.
 	LocateStudies(context.Context, *v1.LocateStudiesRequest) (*v1.LocateStudiesResponse, error)
 	// Operator, auditor, hospital, researcher.
 	ListStudies(context.Context, *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error)
 	// Pauses, resumes or stops a study. Operator, the researcher who owns it.
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
+	// Changes a study's tuning, and records that in the audit log. Needs cluster
+	// version 4. Operator, the researcher who owns the study.
+	UpdateStudy(context.Context, *v1.UpdateStudyRequest) (*v1.UpdateStudyResponse, error)
 	// Operator, auditor, the researcher who owns the study.
 	ListAttempts(context.Context, *v1.ListAttemptsRequest) (*v1.ListAttemptsResponse, error)
 	// Operator, auditor, hospital, aggregator, the researcher who owns the study.
@@ -1395,8 +1494,9 @@ type LedgerServiceHandler interface {
 	ReserveAttempt(context.Context, *v1.ReserveAttemptRequest) (*v1.ReserveAttemptResponse, error)
 	// Ends an undecided attempt with no charge. Aggregator.
 	AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error)
-	// Replicates the start of a masked sum before its commit. Aggregator.
-	StageSum(context.Context, *v1.StageSumRequest) (*v1.StageSumResponse, error)
+	// Replicates a part of a masked sum or a model, before the call that refers to it.
+	// Needs cluster version 4. Aggregator.
+	StageRoundValue(context.Context, *v1.StageRoundValueRequest) (*v1.StageRoundValueResponse, error)
 	// Charges the round, and stores its sealed sum. Aggregator.
 	CommitAttempt(context.Context, *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error)
 	// Reads a round that is charged and not yet released. Aggregator, trustee.
@@ -1437,6 +1537,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceUpdateNodesProcedure,
 		svc.UpdateNodes,
 		connect.WithSchema(ledgerServiceMethods.ByName("UpdateNodes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceAddDecisionGroupsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceAddDecisionGroupsProcedure,
+		svc.AddDecisionGroups,
+		connect.WithSchema(ledgerServiceMethods.ByName("AddDecisionGroups")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceExcuseNodeHandler := connect.NewUnaryHandlerSimple(
@@ -1631,10 +1737,22 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("CreateStudy")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceStageInitialWeightsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceStageInitialWeightsProcedure,
+		svc.StageInitialWeights,
+		connect.WithSchema(ledgerServiceMethods.ByName("StageInitialWeights")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetStudyHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetStudyProcedure,
 		svc.GetStudy,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetStudy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetBundleHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetBundleProcedure,
+		svc.GetBundle,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetBundle")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceLocateStudiesHandler := connect.NewUnaryHandlerSimple(
@@ -1653,6 +1771,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceSetStudyStateProcedure,
 		svc.SetStudyState,
 		connect.WithSchema(ledgerServiceMethods.ByName("SetStudyState")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceUpdateStudyHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceUpdateStudyProcedure,
+		svc.UpdateStudy,
+		connect.WithSchema(ledgerServiceMethods.ByName("UpdateStudy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListAttemptsHandler := connect.NewUnaryHandlerSimple(
@@ -1727,10 +1851,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("AbortAttempt")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ledgerServiceStageSumHandler := connect.NewUnaryHandlerSimple(
-		LedgerServiceStageSumProcedure,
-		svc.StageSum,
-		connect.WithSchema(ledgerServiceMethods.ByName("StageSum")),
+	ledgerServiceStageRoundValueHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceStageRoundValueProcedure,
+		svc.StageRoundValue,
+		connect.WithSchema(ledgerServiceMethods.ByName("StageRoundValue")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceCommitAttemptHandler := connect.NewUnaryHandlerSimple(
@@ -1767,6 +1891,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetReadinessHandler.ServeHTTP(w, r)
 		case LedgerServiceUpdateNodesProcedure:
 			ledgerServiceUpdateNodesHandler.ServeHTTP(w, r)
+		case LedgerServiceAddDecisionGroupsProcedure:
+			ledgerServiceAddDecisionGroupsHandler.ServeHTTP(w, r)
 		case LedgerServiceExcuseNodeProcedure:
 			ledgerServiceExcuseNodeHandler.ServeHTTP(w, r)
 		case LedgerServiceUpdateArchiveProcedure:
@@ -1831,14 +1957,20 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetProjectHandler.ServeHTTP(w, r)
 		case LedgerServiceCreateStudyProcedure:
 			ledgerServiceCreateStudyHandler.ServeHTTP(w, r)
+		case LedgerServiceStageInitialWeightsProcedure:
+			ledgerServiceStageInitialWeightsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStudyProcedure:
 			ledgerServiceGetStudyHandler.ServeHTTP(w, r)
+		case LedgerServiceGetBundleProcedure:
+			ledgerServiceGetBundleHandler.ServeHTTP(w, r)
 		case LedgerServiceLocateStudiesProcedure:
 			ledgerServiceLocateStudiesHandler.ServeHTTP(w, r)
 		case LedgerServiceListStudiesProcedure:
 			ledgerServiceListStudiesHandler.ServeHTTP(w, r)
 		case LedgerServiceSetStudyStateProcedure:
 			ledgerServiceSetStudyStateHandler.ServeHTTP(w, r)
+		case LedgerServiceUpdateStudyProcedure:
+			ledgerServiceUpdateStudyHandler.ServeHTTP(w, r)
 		case LedgerServiceListAttemptsProcedure:
 			ledgerServiceListAttemptsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetModelProcedure:
@@ -1863,8 +1995,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReserveAttemptHandler.ServeHTTP(w, r)
 		case LedgerServiceAbortAttemptProcedure:
 			ledgerServiceAbortAttemptHandler.ServeHTTP(w, r)
-		case LedgerServiceStageSumProcedure:
-			ledgerServiceStageSumHandler.ServeHTTP(w, r)
+		case LedgerServiceStageRoundValueProcedure:
+			ledgerServiceStageRoundValueHandler.ServeHTTP(w, r)
 		case LedgerServiceCommitAttemptProcedure:
 			ledgerServiceCommitAttemptHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCommittedRoundProcedure:
@@ -1896,6 +2028,10 @@ func (UnimplementedLedgerServiceHandler) GetReadiness(context.Context, *v1.GetRe
 
 func (UnimplementedLedgerServiceHandler) UpdateNodes(context.Context, *v1.UpdateNodesRequest) (*v1.UpdateNodesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.UpdateNodes is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) AddDecisionGroups(context.Context, *v1.AddDecisionGroupsRequest) (*v1.AddDecisionGroupsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.AddDecisionGroups is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ExcuseNode(context.Context, *v1.ExcuseNodeRequest) (*v1.ExcuseNodeResponse, error) {
@@ -2026,8 +2162,16 @@ func (UnimplementedLedgerServiceHandler) CreateStudy(context.Context, *v1.Create
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.CreateStudy is not implemented"))
 }
 
+func (UnimplementedLedgerServiceHandler) StageInitialWeights(context.Context, *v1.StageInitialWeightsRequest) (*v1.StageInitialWeightsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.StageInitialWeights is not implemented"))
+}
+
 func (UnimplementedLedgerServiceHandler) GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetStudy is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetBundle(context.Context, *v1.GetBundleRequest) (*v1.GetBundleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.GetBundle is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) LocateStudies(context.Context, *v1.LocateStudiesRequest) (*v1.LocateStudiesResponse, error) {
@@ -2040,6 +2184,10 @@ func (UnimplementedLedgerServiceHandler) ListStudies(context.Context, *v1.ListSt
 
 func (UnimplementedLedgerServiceHandler) SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.SetStudyState is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) UpdateStudy(context.Context, *v1.UpdateStudyRequest) (*v1.UpdateStudyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.UpdateStudy is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListAttempts(context.Context, *v1.ListAttemptsRequest) (*v1.ListAttemptsResponse, error) {
@@ -2090,8 +2238,8 @@ func (UnimplementedLedgerServiceHandler) AbortAttempt(context.Context, *v1.Abort
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.AbortAttempt is not implemented"))
 }
 
-func (UnimplementedLedgerServiceHandler) StageSum(context.Context, *v1.StageSumRequest) (*v1.StageSumResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.StageSum is not implemented"))
+func (UnimplementedLedgerServiceHandler) StageRoundValue(context.Context, *v1.StageRoundValueRequest) (*v1.StageRoundValueResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.StageRoundValue is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) CommitAttempt(context.Context, *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error) {

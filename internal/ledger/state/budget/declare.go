@@ -49,25 +49,48 @@ type declarationEffect struct {
 	isReplaced bool
 }
 
-// declareEntry adds positive units, which were stated for the token at namedIndex, to the token at index.
-func (shard *Shard) declareEntry(index patient.Index, source *spendSource, namedIndex patient.Index, units uint64) declarationEffect {
-	slot := patient.GetSlot(index)
-	// The first entry of a patient, and its repetition, allocate nothing.
-	if namedIndex == index && source.order >= shard.getOrder(slot) && !shard.itemized.Contains(index) {
-		if source.templateNumber == 0 {
-			source.templateNumber = shard.entryColumn.internTemplate(shard.store, source.makeEntry(index, units))
-		}
-		switch number := shard.entryColumn.getNumber(slot); {
-		case source.templateNumber == 0:
-		case number == source.templateNumber && units == shard.priorSpendUnits[slot]:
-			return declarationEffect{}
-		case number == 0 && units <= *shard.getMutableBalance(slot):
-			shard.entryColumn.setNumber(slot, source.templateNumber)
-			shard.chargePriorSpend(index, units)
-			return declarationEffect{isRaised: true}
+// declareColumnEntry is [Shard.declareEntry] for the rows that make up most of an import: a patient's first entry, its
+// repetition, and another hospital's statement of it as shared. It changes nothing for any other, and needs no record.
+func (shard *Shard) declareColumnEntry(index patient.Index, source *spendSource, units uint64) (_ declarationEffect, isDeclared bool) {
+	slot, column := patient.GetSlot(index), &shard.entryColumn
+	if source.order < shard.getOrder(slot) || shard.itemized.Contains(index) {
+		return declarationEffect{}, false
+	}
+	if source.templateNumber == 0 {
+		if source.templateNumber = column.internTemplate(shard.store, source.makeEntry(index, units)); source.templateNumber == 0 {
+			return declarationEffect{}, false
 		}
 	}
+	numbers := column.appendNumbers(make([]uint16, 0, 8), slot)
+	switch {
+	case len(numbers) == 0 && units <= *shard.getMutableBalance(slot):
+		column.setNumbers(slot, append(numbers, source.templateNumber))
+		shard.chargePriorSpend(index, units)
+		return declarationEffect{isRaised: true}, true
+	case len(numbers) == 0 || units != shard.priorSpendUnits[slot]:
+		return declarationEffect{}, false
+	case slices.Contains(numbers, source.templateNumber):
+		return declarationEffect{}, true
+	case source.isShared && column.areOfOtherHospitals(numbers, source.templateNumber):
+		// The value equals that of each other entry, so the total stays.
+		column.setNumbers(slot, append(numbers, source.templateNumber))
+		return declarationEffect{}, true
+	}
+	return declarationEffect{}, false
+}
 
+// declareEntry adds positive units, which were stated for the token at namedIndex, to the token at index.
+func (shard *Shard) declareEntry(index patient.Index, source *spendSource, namedIndex patient.Index, units uint64) declarationEffect {
+	if namedIndex == index {
+		if effect, isDeclared := shard.declareColumnEntry(index, source, units); isDeclared {
+			return effect
+		}
+	}
+	return shard.declareRecordEntry(index, source, namedIndex, units)
+}
+
+// declareRecordEntry is [Shard.declareEntry] for any value.
+func (shard *Shard) declareRecordEntry(index patient.Index, source *spendSource, namedIndex patient.Index, units uint64) declarationEffect {
 	record := shard.readPriorSpend(index)
 	set, added := record.SpendEntries, source.makeEntry(namedIndex, units)
 	previousUnits, wasUnbounded := sumEntries(set)

@@ -36,14 +36,32 @@ func (shard *Shard) countExhausted(denied []patient.Index, namedCount uint64, co
 		return 0
 	}
 	sampleCount := min(deniedCount, 1+samplesPerCohort*deniedCount/namedCount)
+	var payers []patient.Index
 	var exhaustedCount uint64
 	for position := range sampleCount {
 		index := denied[(2*position+1)*deniedCount/(2*sampleCount)]
-		policyID, unheldUnits := int(shard.policyIDs[patient.GetSlot(index)]), shard.readBalance(index)
-		for _, held := range shard.holdIndex.listHolds(index) {
-			unheldUnits += accounting.GetUnits(held.record.CostUnits, policyID)
+		policyID, priorSpendUnits := shard.policyIDs[patient.GetSlot(index)], shard.priorSpendUnits[patient.GetSlot(index)]
+		// No release returns prior spend, so that case needs no search of the holds, whose number grows with the studies.
+		if units := accounting.GetUnits(costUnits, int(policyID)); units == 0 || shard.policies[policyID].CapacityUnits-priorSpendUnits < units {
+			exhaustedCount++
+		} else {
+			payers = append(payers, index)
 		}
-		if units := accounting.GetUnits(costUnits, policyID); units == 0 || unheldUnits < units {
+	}
+	// A denied patient's balance is below the cost. The search for one ends as soon as the holds make up the difference.
+	unheldUnits := make([]uint64, len(payers))
+	for position, index := range payers {
+		unheldUnits[position] = shard.readBalance(index)
+	}
+	isExhausted := func(position int) bool {
+		return unheldUnits[position] < costUnits[shard.policyIDs[patient.GetSlot(payers[position])]]
+	}
+	shard.holdIndex.visitHolds(payers, func(position int, held *hold) bool {
+		unheldUnits[position] += accounting.GetUnits(held.record.CostUnits, int(shard.policyIDs[patient.GetSlot(payers[position])]))
+		return isExhausted(position)
+	})
+	for position := range payers {
+		if isExhausted(position) {
 			exhaustedCount++
 		}
 	}

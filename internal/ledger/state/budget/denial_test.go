@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -15,12 +16,16 @@ import (
 func newDenyingShard(patientCount, holdCount int, exhaustedFraction float64) (shard *Shard, named []patient.Index, exhaustedCount uint64) {
 	shard = testutil.Must(Open(0, statestore.MemoryStore{}))
 	shard.remainingUnits, shard.policyIDs = make([]uint64, patientCount), make([]uint8, patientCount)
+	shard.priorSpendUnits, shard.policies[0] = make([]uint64, patientCount), &pomonav1.Policy{CapacityUnits: 1000}
 	random, held := rand.New(rand.NewPCG(1, 2)), make([][]patient.Index, holdCount)
 	for index := range patient.Index(patientCount) {
 		if named = append(named, index); random.Float64() < exhaustedFraction {
+			// Half of them have spent their last unit on a round.
+			shard.priorSpendUnits[index] = 1000 - uint64(index%2)
 			exhaustedCount++
 			continue
 		}
+		shard.priorSpendUnits[index] = 1000 - uint64(holdCount+4-int(index%5))/5
 		for number := int(index % 5); number < holdCount; number += 5 {
 			held[number] = append(held[number], index)
 		}

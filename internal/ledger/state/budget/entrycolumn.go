@@ -17,89 +17,97 @@ import (
 )
 
 // The entries of one import differ only in their patient and their units. The rest is a template, which the shard stores
-// once. A patient with one spend that is charged in full needs just the template's number, because the priorSpendUnits
-// column has the units. So reading or changing an entry takes the same time with any number of hospitals.
+// once. A patient with one spend that is charged in full needs just a template's number for each hospital that stated it,
+// because the priorSpendUnits column has the units. So an entry's cost does not depend on the number of hospitals.
 //
-//	"j" number:8   SpendEntrySet with only entries, without patient_index and units. Numbers are consecutive from 1.
-//	"i" page:8     per slot of a whole page: template number:2, or zero. A page without any is absent.
+//	"j" number:8   SpendEntry without patient_index and units. Numbers are consecutive from 1.
+//	"i" page:8     the template numbers of a whole page, as in entrypage.go. A page that never had any is absent.
 const (
 	templatePrefix     = 'j'
 	templatePagePrefix = 'i'
-	templateNumberSize = 2
 
-	// maxCombinedTemplateNumber is the last number that a template with several hospitals can get. Their combinations
-	// would otherwise leave no number for later imports.
+	// maxCombinedTemplateNumber is the last number that a migrated entry with several possible sources can get. Their
+	// combinations would otherwise leave no number for later imports.
 	maxCombinedTemplateNumber = 1 << 14
 )
 
 type entryColumn struct {
 	// The templates stay encoded, in memory without pointers. Decoded, those of a consortium's nodes would be millions of
-	// objects, which every garbage collection marks. Template number n ends at templateEnds[n-1] in templateBytes.
+	// objects, which every garbage collection marks. Template number n is described by templates[n-1].
 	templateBytes []byte
-	templateEnds  []int
+	templates     []templateSummary
 	// numbersByHash has each template at the first key, from the hash of its encoding upwards, that was free.
 	numbersByHash map[uint64]uint16
 
-	pages   [patient.MaxSlotCount / pageSlotCount]*[pageSlotCount]uint16
-	isDirty [patient.MaxSlotCount / pageSlotCount]bool
+	pages [patient.MaxSlotCount / pageSlotCount]*entryPage
 }
 
-func (column *entryColumn) getNumber(slot uint32) uint16 {
-	if page := column.pages[slot/pageSlotCount]; page != nil {
-		return page[slot%pageSlotCount]
-	}
-	return 0
+type templateSummary struct {
+	// end is where the encoding ends in templateBytes.
+	end int
+	// hospitalHash is set for the entry of an import without a spend ID, unless it may repeat another.
+	hospitalHash uint64
 }
 
-func (column *entryColumn) setNumber(slot uint32, number uint16) {
-	if column.getNumber(slot) == number {
-		return
-	}
+func (column *entryColumn) appendNumbers(numbers []uint16, slot uint32) []uint16 {
+	return column.pages[slot/pageSlotCount].appendNumbers(numbers, slot%pageSlotCount)
+}
+
+func (column *entryColumn) setNumbers(slot uint32, numbers []uint16) {
 	page := &column.pages[slot/pageSlotCount]
 	if *page == nil {
-		*page = new([pageSlotCount]uint16)
+		if len(numbers) == 0 {
+			return
+		}
+		*page = new(entryPage)
 	}
-	(*page)[slot%pageSlotCount], column.isDirty[slot/pageSlotCount] = number, true
+	(*page).setNumbers(slot%pageSlotCount, numbers)
 }
 
-// internTemplate returns the number of the template of entries, each of which must have one value and no replaced_units.
+// areOfOtherHospitals reports whether the templates with numbers are those of imports without a spend ID, by other
+// hospitals than that of number. It may be false if they are.
+func (column *entryColumn) areOfOtherHospitals(numbers []uint16, number uint16) bool {
+	return !slices.ContainsFunc(numbers, func(other uint16) bool {
+		hash := column.templates[other-1].hospitalHash
+		return hash == 0 || hash == column.templates[number-1].hospitalHash
+	})
+}
+
+// internTemplate returns the number of the template of entry, which must have one value and no replaced_units.
 // It stores a new template, and returns zero if no number is free.
-func (column *entryColumn) internTemplate(store statestore.Store, entries ...*statev1.SpendEntry) uint16 {
-	template, maxNumber := &statev1.SpendEntrySet{Entries: copyEntries(entries, 0, 0)}, math.MaxUint16
+func (column *entryColumn) internTemplate(store statestore.Store, entry *statev1.SpendEntry) uint16 {
+	template, maxNumber := copyEntry(entry, 0, 0), math.MaxUint16
 	// The source hospitals always include the operator.
-	if len(entries) > 1 || len(entries[0].SourceHospitals) > 2 {
+	if len(entry.SourceHospitals) > 2 {
 		maxNumber = maxCombinedTemplateNumber
 	}
 	encoded := statestore.Marshal(template)
-	if number, _ := column.findTemplate(encoded); number > 0 || len(column.templateEnds) >= maxNumber {
+	if number, _ := column.findTemplate(encoded); number > 0 || len(column.templates) >= maxNumber {
 		return number
 	}
-	number := column.appendTemplate(encoded)
+	number := column.appendTemplate(encoded, template)
 	store.Set(statestore.AppendIntegerKey([]byte{templatePrefix}, uint64(number)), encoded)
 	return number
 }
 
-// copyEntries returns the fields of entries that a template has, for the patient at index and with units as each one's value.
-func copyEntries(entries []*statev1.SpendEntry, index patient.Index, units uint64) []*statev1.SpendEntry {
-	copies := make([]*statev1.SpendEntry, len(entries))
-	for position, entry := range entries {
-		copies[position] = &statev1.SpendEntry{
-			Origin: entry.Origin, Hospital: entry.Hospital, SpendId: entry.SpendId, SourceHospitals: entry.SourceHospitals, MayRepeat: entry.MayRepeat,
-			Values: []*statev1.SpendValue{{Units: units, Order: entry.Values[0].Order, Shared: entry.Values[0].Shared}},
-		}
-		if entry.Origin != originSpendID {
-			copies[position].PatientIndex = index
-		}
+// copyEntry returns the fields of entry that a template has, for the patient at index and with units as its value.
+func copyEntry(entry *statev1.SpendEntry, index patient.Index, units uint64) *statev1.SpendEntry {
+	copied := &statev1.SpendEntry{
+		Origin: entry.Origin, Hospital: entry.Hospital, SpendId: entry.SpendId, SourceHospitals: entry.SourceHospitals, MayRepeat: entry.MayRepeat,
+		Values: []*statev1.SpendValue{{Units: units, Order: entry.Values[0].Order, Shared: entry.Values[0].Shared}},
 	}
-	return copies
+	if entry.Origin != originSpendID {
+		copied.PatientIndex = index
+	}
+	return copied
 }
 
 func (column *entryColumn) getEncodedTemplate(number uint16) []byte {
 	start := 0
 	if number > 1 {
-		start = column.templateEnds[number-2]
+		start = column.templates[number-2].end
 	}
-	return column.templateBytes[start:column.templateEnds[number-1]]
+	return column.templateBytes[start:column.templates[number-1].end]
 }
 
 // findTemplate returns the number of an encoded template, or zero, and its key in numbersByHash.
@@ -111,11 +119,15 @@ func (column *entryColumn) findTemplate(encoded []byte) (number uint16, key uint
 	}
 }
 
-func (column *entryColumn) appendTemplate(encoded []byte) (number uint16) {
+func (column *entryColumn) appendTemplate(encoded []byte, template *statev1.SpendEntry) (number uint16) {
 	_, key := column.findTemplate(encoded)
 	column.templateBytes = append(column.templateBytes, encoded...)
-	column.templateEnds = append(column.templateEnds, len(column.templateBytes))
-	number = uint16(len(column.templateEnds))
+	summary := templateSummary{end: len(column.templateBytes)}
+	if template.Origin == originHospital && !template.MayRepeat {
+		summary.hospitalHash = xxhash.Sum64String(template.Hospital)
+	}
+	column.templates = append(column.templates, summary)
+	number = uint16(len(column.templates))
 	column.numbersByHash[key] = number
 	return number
 }
@@ -123,67 +135,50 @@ func (column *entryColumn) appendTemplate(encoded []byte) (number uint16) {
 func (column *entryColumn) load(store statestore.Reader) (err error) {
 	column.numbersByHash = map[uint64]uint16{}
 	store.Scan([]byte{templatePrefix}, []byte{templatePrefix + 1}, func(key, encoded []byte) bool {
-		template := new(statev1.SpendEntrySet)
+		template := new(statev1.SpendEntry)
 		err = proto.Unmarshal(encoded, template)
-		number := column.appendTemplate(encoded)
-		isMalformed := slices.ContainsFunc(template.Entries, func(entry *statev1.SpendEntry) bool { return len(entry.Values) != 1 })
-		if err != nil || isMalformed || binary.BigEndian.Uint64(key[1:]) != uint64(number) {
+		number := column.appendTemplate(encoded, template)
+		if err != nil || len(template.Values) != 1 || binary.BigEndian.Uint64(key[1:]) != uint64(number) {
 			err = errors.Join(fmt.Errorf("entry template %d is missing or corrupt", number), err)
 		}
 		return err == nil
 	})
-	for page := 0; page < len(column.pages) && len(column.templateEnds) > 0 && err == nil; page++ {
+	for page := 0; page < len(column.pages) && len(column.templates) > 0 && err == nil; page++ {
 		if encoded, found := store.Get(makePageKey(templatePagePrefix, page*pageSlotCount)); found {
-			err = column.loadPage(page, encoded)
+			if column.pages[page], err = decodeEntryPage(encoded, len(column.templates)); err != nil {
+				return fmt.Errorf("page %d of template numbers: %w", page, err)
+			}
 		}
 	}
 	return err
 }
 
-func (column *entryColumn) loadPage(page int, encoded []byte) error {
-	if len(encoded) != pageSlotCount*templateNumberSize {
-		return fmt.Errorf("page %d of template numbers has %d bytes, expected %d", page, len(encoded), pageSlotCount*templateNumberSize)
-	}
-	column.pages[page] = new([pageSlotCount]uint16)
-	for offset := range pageSlotCount {
-		number := binary.LittleEndian.Uint16(encoded[offset*templateNumberSize:])
-		if column.pages[page][offset] = number; int(number) > len(column.templateEnds) {
-			return fmt.Errorf("page %d has template number %d, expected at most %d", page, number, len(column.templateEnds))
-		}
-	}
-	return nil
-}
-
 func (column *entryColumn) flush(store statestore.Store) {
-	for page, isDirty := range column.isDirty {
-		if !isDirty {
-			continue
+	for pageNumber, page := range column.pages {
+		if page != nil && page.isDirty {
+			store.Set(makePageKey(templatePagePrefix, pageNumber*pageSlotCount), page.encodePage())
+			page.isDirty = false
 		}
-		encoded := make([]byte, 0, pageSlotCount*templateNumberSize)
-		for _, number := range column.pages[page] {
-			encoded = binary.LittleEndian.AppendUint16(encoded, number)
-		}
-		store.Set(makePageKey(templatePagePrefix, page*pageSlotCount), encoded)
 	}
-	clear(column.isDirty[:])
 }
 
 // readColumnEntries returns the set of a migrated patient who is not itemized.
 func (shard *Shard) readColumnEntries(index patient.Index) *statev1.SpendEntrySet {
 	slot := patient.GetSlot(index)
 	set := &statev1.SpendEntrySet{Order: shard.getOrder(slot), TokenCount: 1}
-	if number := shard.entryColumn.getNumber(slot); number > 0 {
-		var template statev1.SpendEntrySet
+	for _, number := range shard.entryColumn.appendNumbers(nil, slot) {
+		var template statev1.SpendEntry
 		if err := template.UnmarshalVT(shard.entryColumn.getEncodedTemplate(number)); err != nil {
 			panic(fmt.Sprintf("budget shard %d: entry template %d is corrupt: %v", shard.id, number, err))
 		}
-		set.Entries = copyEntries(template.Entries, index, shard.priorSpendUnits[slot])
+		set.Entries = append(set.Entries, copyEntry(&template, index, shard.priorSpendUnits[slot]))
 	}
+	slices.SortFunc(set.Entries, compareEntryIDs)
 	return set
 }
 
-// writeColumnEntry sets the patient's template number, and reports whether that describes record once it is charged.
-func (shard *Shard) writeColumnEntry(index patient.Index, record *statev1.PriorSpendRecord) (isStored bool) {
+// writeColumnEntries sets the patient's template numbers, and reports whether they describe record once it is charged.
+func (shard *Shard) writeColumnEntries(index patient.Index, record *statev1.PriorSpendRecord) (isStored bool) {
 	slot, entries := patient.GetSlot(index), record.SpendEntries.Entries
 	totalUnits, isUnbounded := sumEntries(record.SpendEntries)
 	// Several entries each have the total if hospitals have shared one value.
@@ -191,13 +186,17 @@ func (shard *Shard) writeColumnEntry(index patient.Index, record *statev1.PriorS
 		return len(entry.Values) != 1 || getEntryUnits(entry) != totalUnits || len(entry.ReplacedUnits) > 0 ||
 			entry.Origin != originSpendID && entry.PatientIndex != index
 	}
-	var number uint16
-	if record.Merge == nil && len(entries) > 0 && !isUnbounded && !slices.ContainsFunc(entries, needsRecord) &&
-		totalUnits <= shard.priorSpendUnits[slot]+*shard.getMutableBalance(slot) {
-		number = shard.entryColumn.internTemplate(shard.store, entries...)
+	isStored = record.Merge == nil && !isUnbounded && !slices.ContainsFunc(entries, needsRecord) &&
+		totalUnits <= shard.priorSpendUnits[slot]+*shard.getMutableBalance(slot)
+	var numbers []uint16
+	for position := 0; isStored && position < len(entries); position++ {
+		numbers = append(numbers, shard.entryColumn.internTemplate(shard.store, entries[position]))
+		if isStored = numbers[position] > 0; !isStored {
+			numbers = nil
+		}
 	}
-	shard.entryColumn.setNumber(slot, number)
-	return number > 0 || record.Merge == nil && len(entries) == 0
+	shard.entryColumn.setNumbers(slot, numbers)
+	return isStored
 }
 
 // getOrder returns the Rényi order of a patient's policy.

@@ -77,13 +77,52 @@ func (index *holdIndex) removeHold(removed *hold) {
 	}
 }
 
+// visitHolds calls visit for each hold on patients[position], until that returns false for the patient. The order differs between
+// replicas. It takes one hold at a time, so that the cache misses in its set overlap.
+func (index *holdIndex) visitHolds(patients []patient.Index, visit func(position int, held *hold) bool) {
+	type search struct {
+		position int
+		bits     patientFilter
+		isHeld   bool
+	}
+	searches := make([]search, len(patients))
+	for position, patientIndex := range patients {
+		searches[position].position = position
+		searches[position].bits.addPatient(patientIndex)
+	}
+	for holdPosition := 0; holdPosition < len(index.filters) && len(searches) > 0; holdPosition++ {
+		filter, held := &index.filters[holdPosition], index.holds[holdPosition]
+		// This loop has no branch on membership, whose misprediction would discard the loads in flight.
+		for offset := range searches {
+			current := &searches[offset]
+			current.isHeld = filter.containsFilter(&current.bits) && held.admitted.Contains(patients[current.position])
+		}
+		for offset := len(searches) - 1; offset >= 0; offset-- {
+			if current := &searches[offset]; current.isHeld && !visit(current.position, held) {
+				*current, searches = searches[len(searches)-1], searches[:len(searches)-1]
+			}
+		}
+	}
+}
+
 // listHolds returns the holds on a patient, in order of key.
 func (index *holdIndex) listHolds(patientIndex patient.Index) (holds []*hold) {
-	var patientBits patientFilter
-	patientBits.addPatient(patientIndex)
+	var bits patientFilter
+	bits.addPatient(patientIndex)
+	// The holds of rounds all pass the filter. Each is in other memory, so their cache misses overlap only in a loop of its own.
+	candidates := make([]*hold, 0, 128)
 	for position := range index.filters {
-		if index.filters[position].containsFilter(&patientBits) && index.holds[position].admitted.Contains(patientIndex) {
-			holds = append(holds, index.holds[position])
+		if index.filters[position].containsFilter(&bits) {
+			candidates = append(candidates, index.holds[position])
+		}
+	}
+	isHeld := append(make([]bool, 0, 128), make([]bool, len(candidates))...)
+	for position, candidate := range candidates {
+		isHeld[position] = candidate.admitted.Contains(patientIndex)
+	}
+	for position, candidate := range candidates {
+		if isHeld[position] {
+			holds = append(holds, candidate)
 		}
 	}
 	slices.SortFunc(holds, func(left, right *hold) int { return cmp.Compare(left.getKey(), right.getKey()) })

@@ -17,6 +17,39 @@ func (shard *Shard) getHospitalPatients(name string) *patient.Set {
 	return patient.NewSet()
 }
 
+// maxEnrollmentBytes is the size of the sets after which a query reads no further hospital. It keeps the query, during
+// which no command runs, to a few milliseconds.
+const maxEnrollmentBytes = 2 << 20
+
+func (shard *Shard) getEnrollment(query *pomonav1.GetEnrollmentRequest) *statev1.ShardResult {
+	var readBytes uint64
+	encodePatients := func(hospitalName string, knownCount uint64) (encoded []byte, patientCount uint64) {
+		patients := shard.getHospitalPatients(hospitalName)
+		if hospitalName == "" {
+			firstIndex := uint64(patient.MakeIndex(shard.id, 0))
+			patients = patient.NewSet()
+			patients.AddRange(firstIndex, firstIndex+uint64(len(shard.remainingUnits)))
+		}
+		if patientCount = patients.GetCardinality(); patientCount == knownCount {
+			return nil, patientCount
+		}
+		// The new patients of an import have consecutive slots. The stored set keeps its containers, which replicas compare.
+		readBytes, patients = readBytes+patients.GetSizeInBytes(), patients.Clone()
+		patients.RunOptimize()
+		return patient.EncodeSet(patients), patientCount
+	}
+	response := &pomonav1.GetEnrollmentResponse{}
+	response.PatientSet, response.PatientCount = encodePatients(query.Hospital, query.KnownPatientCount)
+	for _, known := range query.FurtherHospitals {
+		if readBytes >= maxEnrollmentBytes {
+			break
+		}
+		encoded, _ := encodePatients(known.Hospital, known.PatientCount)
+		response.FurtherPatientSets = append(response.FurtherPatientSets, encoded)
+	}
+	return &statev1.ShardResult{EnrolledPatients: response}
+}
+
 func (shard *Shard) getPatientPolicies(query *statev1.GetPatientPolicies) *statev1.ShardResult {
 	requested, err := patient.ParsePackedSet(query.PatientSet)
 	if err != nil {

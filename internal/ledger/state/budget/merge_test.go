@@ -156,3 +156,13 @@ func TestKeptTokenIsDeniedIfTheCostsEndBeforeItsDuplicatesPolicy(t *testing.T) {
 	shard.mustApply(makeReserve(0, 10, makeSet(0, 1)))
 	shard.expectRemaining(100, 90)
 }
+
+// The ledger verifies a round's patients against this set, so a duplicate must not take the last slot out of it.
+func TestEnrollmentOfAllHospitalsHasEverySlotAfterAMerge(t *testing.T) {
+	shard := newTestShard(t, 3)
+	shard.mustApply(makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2}))
+	shard.mustApply(makeMergeUpdate(1, &statev1.MergeState{TokenCount: 2, KeptDigest: makeDigests([]int{0})}))
+	if slotCount := shard.getEnrollment(&pomonav1.GetEnrollmentRequest{}).EnrolledPatients.PatientCount; slotCount != 3 {
+		t.Errorf("the enrollment has %d slots, expected 3", slotCount)
+	}
+}

@@ -132,20 +132,28 @@ func (prepaid *prepayment) restoreBalances(balances []uint64, policyIDs []uint8)
 	if prepaid == nil {
 		return
 	}
-	credits := make([]kernel.Credit, 0, len(prepaid.changes))
+	credits := append(make([]kernel.Credit, 0, 1+len(prepaid.changes)), kernel.Credit{Bitmap: prepaid.members[:], Units: &prepaid.units})
+	type sparseCredit struct {
+		offsets []byte
+		units   *kernel.CostTable
+	}
+	var sparseCredits []sparseCredit
 	addCredit := func(members patient.PackedSet, units *kernel.CostTable) {
-		offsets, bitmap := members.SelectBlock(prepaid.firstIndex).GetBlockData()
-		if creditSelected(offsets, &prepaid.members, balances, policyIDs, units); bitmap != nil {
+		if offsets, bitmap := members.SelectBlock(prepaid.firstIndex).GetBlockData(); bitmap != nil {
 			credits = append(credits, kernel.Credit{Bitmap: bitmap[:], Units: units})
+		} else if len(offsets) > 0 {
+			sparseCredits = append(sparseCredits, sparseCredit{offsets, units})
 		}
 	}
-	// The first pass brings the block into the cache for the sparse changes.
-	kernel.CreditBalances(balances, policyIDs, prepaid.members[:], kernel.Credit{Bitmap: prepaid.members[:], Units: &prepaid.units})
 	for _, change := range prepaid.changes {
 		addCredit(change.held, &change.heldUnits)
 		addCredit(change.uncharged, &change.unchargedUnits)
 	}
+	// The dense pass brings the block into the cache for the sparse changes.
 	kernel.CreditBalances(balances, policyIDs, prepaid.members[:], credits...)
+	for _, credit := range sparseCredits {
+		creditSelected(credit.offsets, &prepaid.members, balances, policyIDs, credit.units)
+	}
 }
 
 // readBalance returns the patient's remaining allowance.

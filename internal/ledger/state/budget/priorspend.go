@@ -18,13 +18,13 @@ import (
 // already spent or held, because the escrow invariant covers prior spend too. Such a patient has an excess and a
 // balance of zero, and whatever a hold returns is charged as prior spend at once.
 //
-// Most patients have a single spend that is charged in full, and entrycolumn.go stores it in two bytes. Only the others,
+// Most patients have a single spend that is charged in full, and entrycolumn.go stores it in a few bytes. Only the others,
 // the itemized patients, have a PriorSpendRecord, which is not kept in memory.
 const priorSpendPrefix = 'q'
 
 // writePriorSpend stores and charges record.
 func (shard *Shard) writePriorSpend(index patient.Index, record *statev1.PriorSpendRecord) {
-	if record.SpendEntries != nil && shard.writeColumnEntry(index, record) {
+	if record.SpendEntries != nil && shard.writeColumnEntries(index, record) {
 		if shard.itemized.CheckedRemove(index) {
 			shard.store.Delete(makePriorSpendKey(index))
 		}

@@ -90,18 +90,3 @@ func (shard *Shard) listBudgets(query *pomonav1.ListBudgetsRequest) *statev1.Sha
 		RetiredPatientSet:   shard.encodeRetiredSet(firstSlot, endSlot),
 	}}
 }
-
-func (shard *Shard) getEnrollment(query *pomonav1.GetEnrollmentRequest) *statev1.ShardResult {
-	patients := patient.NewSet()
-	if query.Hospital == "" {
-		firstIndex := uint64(patient.MakeIndex(shard.id, 0))
-		patients.AddRange(firstIndex, firstIndex+uint64(len(shard.remainingUnits)))
-	} else if enrolling := shard.hospitals.Get(query.Hospital); enrolling != nil {
-		patients = enrolling.patients
-	}
-	response := &pomonav1.GetEnrollmentResponse{PatientCount: patients.GetCardinality()}
-	if response.PatientCount != query.KnownPatientCount {
-		response.PatientSet = patient.EncodeSet(patients)
-	}
-	return &statev1.ShardResult{EnrolledPatients: response}
-}

@@ -107,6 +107,9 @@ func (shard *Shard) addHold(command *statev1.Reserve) (*hold, *statev1.ShardResu
 	}
 	shard.holds.Set(key, added)
 	shard.holdIndex.addHold(added, &shard.batchBuffer)
+	if shard.observeHold != nil {
+		shard.observeHold(command)
+	}
 	if command.StoresDelta {
 		if len(excluded) > 0 {
 			denied = roaring.Or(patient.NewSet(denied...), patient.NewSet(excluded...)).ToArray()

@@ -146,6 +146,19 @@ func (shard *Shard) GetQueuePosition(decisionGroup uint32) uint64 {
 	return 0
 }
 
+// ObserveDirectHolds calls observe for each hold of a direct transaction that the shard has, and for each later one.
+// observe must not retain its arguments.
+func (shard *Shard) ObserveDirectHolds(observe func(id *statev1.HoldID, digest []byte)) {
+	shard.observeHold = func(record *statev1.Reserve) {
+		if len(record.TransactionDigest) == TransactionDigestSize {
+			observe(record.Id, record.TransactionDigest)
+		}
+	}
+	for _, held := range shard.holds.SelectAll() {
+		shard.observeHold(held.record)
+	}
+}
+
 // References is what a shard has stored of the other groups, whose archived logs may end before its own.
 type References struct {
 	Holds []*statev1.HoldID

@@ -98,6 +98,9 @@ type Shard struct {
 	dirtyPatientPages   [patient.MaxSlotCount / pageSlotCount]bool
 	dirtyPages          [patient.MaxSlotCount / pageSlotCount]bool
 
+	// observeHold is nil except in the replay of a restore. It affects no command.
+	observeHold func(*statev1.Reserve)
+
 	// Commands reuse these buffers.
 	batchBuffer, deniedBuffer []patient.Index
 	offsetBuffer              []uint16

@@ -3,6 +3,7 @@ package decision
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -15,8 +16,8 @@ import (
 const (
 	// ChunkSize is the length of every chunk of a blob but the last.
 	ChunkSize = 1 << 20
-	// MaxBlobSize is the longest blob.
-	MaxBlobSize = 1 << 28
+	// MaxBlobSize is the longest blob. Adam's state of the largest model can exceed half of it.
+	MaxBlobSize = 1 << 29
 
 	maxStagedBytes   = 1 << 31
 	maxStagedCount   = 1 << 14
@@ -173,6 +174,13 @@ func (group *Group) readSmallBlob(blob *statev1.Blob) (value []byte, unread *sta
 	return group.readBlob(blob), nil
 }
 
+const missingChunkText = "was deleted while it was being read"
+
+// IsMissingChunk reports whether err is the answer to a ReadChunk query for a chunk that the group does not have.
+func IsMissingChunk(err error) bool {
+	return strings.HasSuffix(apierror.GetDetail(err).GetMessage(), missingChunkText)
+}
+
 func (group *Group) readChunk(query *statev1.ReadChunk) *statev1.DecisionResult {
 	if query.ChunkIndex >= countChunks(query.Blob) {
 		return reject(apierror.InvalidArgument, "chunk_index %d of a blob of %d bytes is out of range",
@@ -181,7 +189,7 @@ func (group *Group) readChunk(query *statev1.ReadChunk) *statev1.DecisionResult 
 	chunk, found := group.store.Get(makeChunkKey(query.Blob, query.ChunkIndex))
 	if !found {
 		// The caller's retry learns why.
-		return reject(apierror.Unavailable, "blob %#x was deleted while it was being read", query.Blob.Id)
+		return reject(apierror.Unavailable, "blob %#x "+missingChunkText, query.Blob.Id)
 	}
 	if query.SizeBytes != 0 {
 		end := uint64(query.OffsetBytes) + uint64(query.SizeBytes)

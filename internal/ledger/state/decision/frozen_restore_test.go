@@ -11,6 +11,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+	"google.golang.org/protobuf/proto"
 )
 
 func (group *testGroup) takeBackup() *testGroup {
@@ -91,15 +92,35 @@ func TestRestoreRestrictsOnlyWhatTheLostLedgerRestricted(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and is expected to fail: no record shows that the lost group had a key before its first one.
-func TestRestoreOfAnEmptyFirstVersionGroupRestrictsNothing(t *testing.T) {
-	lost := newStudyGroup(t, 100)
-	group := lost.takeBackup()
-	versioned.WriteVersion(group.store, clusterversion.First)
-	lost.mustApply(&statev1.SetSaltKey{Key: make([]byte, SaltKeySize)})
-	lost.mustApply(lost.makeRelease(lost.commitRound(1)))
-	if group.restoreFrom(t, lost); group.salt.RestrictedCount == 0 {
-		t.Fatal("no record is restricted: the bug is fixed, so make this the expected result and delete the known issue")
+// A group without a record at version 1 gets no separator with its key. Its salted records then differ from unsalted ones only
+// in the values of hashes, so the restore must restrict both.
+func TestRestoreOfAnEmptyFirstVersionGroupRestrictsRecordsThatMayBeUnsalted(t *testing.T) {
+	var maskedLogs [2][]*pomonav1.AuditRecord
+	for index, isSalted := range []bool{false, true} {
+		lost := newStudyGroup(t, 100)
+		versioned.WriteVersion(lost.store, clusterversion.First)
+		group := lost.takeBackup()
+		if isSalted {
+			versioned.WriteVersion(lost.store, clusterversion.First+1)
+			lost.mustApply(&statev1.SetSaltKey{Key: make([]byte, SaltKeySize)})
+		}
+		lost.mustApply(lost.makeRelease(lost.commitRound(1)))
+		for position := range lost.historyLength {
+			record := lost.decodeRecord(lost.readRecord(position))
+			for _, hash := range [][]byte{record.PreviousSha256, record.RequestDigest, record.CommitDigest, record.Outcome.ChargesSha256} {
+				clear(hash)
+			}
+			maskedLogs[index] = append(maskedLogs[index], record)
+		}
+		if group.restoreFrom(t, lost); group.salt.RestrictedCount != lost.historyLength+1 {
+			t.Errorf("with isSalted %t, restricted_count is %d, expected the %d lost records and a separator",
+				isSalted, group.salt.RestrictedCount, lost.historyLength)
+		}
+		if auditorsPage := group.query(&pomonav1.ListAuditRecordsRequest{}).AuditRecords; len(auditorsPage.Records) != int(group.historyLength) {
+			t.Errorf("an auditor reads %d records, expected all %d", len(auditorsPage.Records), group.historyLength)
+		}
 	}
-	t.Skip("expected failure: the salted records are restricted to auditors")
+	if !slices.EqualFunc(maskedLogs[0], maskedLogs[1], func(first, second *pomonav1.AuditRecord) bool { return proto.Equal(first, second) }) {
+		t.Errorf("without their hashes, the logs are %v and %v, expected no difference that a restore could use", maskedLogs[0], maskedLogs[1])
+	}
 }

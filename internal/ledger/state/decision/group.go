@@ -67,12 +67,17 @@ type Group struct {
 
 	historyLength     uint64
 	historyHeadSHA256 []byte
+	recentSubjects    recentSubjects
 	// salt is nil until the first SetSaltKey. See salt.go.
 	salt *statev1.SaltRecord
 	// sealed is never nil. See sealed.go.
 	sealed *statev1.SealedHistory
 	// requiredPolicies is never nil. See policy.go.
 	requiredPolicies *statev1.RequirePolicies
+	// delegation is never nil. See delegation.go.
+	delegation *statev1.DelegationRecord
+	// groupCountsByLostKey is never nil. See lostkey.go.
+	groupCountsByLostKey map[transactionDigest]uint32
 
 	studies     *statestore.Table[string, *statev1.StudyRecord]
 	leases      *statestore.Table[uint64, *statev1.LeaseRecord]
@@ -94,7 +99,13 @@ func (group *Group) Apply(encodedCommand []byte) []byte {
 			return protocodec.MustMarshal(result)
 		}
 	}
-	return protocodec.MustMarshal(group.executeCommand(&command))
+	return group.marshalResult(group.executeCommand(&command))
+}
+
+// marshalResult tells every caller of the groups that were added, so that one with a stale placement omits none.
+func (group *Group) marshalResult(result *statev1.DecisionResult) []byte {
+	result.DecisionGroupCount = group.getGroupCount()
+	return protocodec.MustMarshal(result)
 }
 
 // isStorable checks what the group keeps of the frequent commands. It is false for any other.
@@ -164,6 +175,8 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 		return group.createStudy(operation.CreateStudy)
 	case *statev1.DecisionCommand_SetStudyState:
 		return group.setStudyState(operation.SetStudyState)
+	case *statev1.DecisionCommand_UpdateStudy:
+		return group.updateStudy(operation.UpdateStudy)
 	case *statev1.DecisionCommand_ReleaseModel:
 		return group.releaseModel(operation.ReleaseModel)
 	case *statev1.DecisionCommand_FailRound:
@@ -176,6 +189,8 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 		return group.closeGrant(operation.CloseGrant)
 	case *statev1.DecisionCommand_RecordProjectChanges:
 		return group.recordProjectChanges(operation.RecordProjectChanges)
+	case *statev1.DecisionCommand_DelegateNames:
+		return group.delegateNames(operation.DelegateNames)
 	case *statev1.DecisionCommand_RestoreChunk:
 		return group.restoreChunk(operation.RestoreChunk.GetChunk())
 	case *statev1.DecisionCommand_RestoreGroup:
@@ -195,7 +210,7 @@ func (group *Group) Query(encodedQuery []byte) []byte {
 	if err := protocodec.Unmarshal(encodedQuery, &query, isCheckedQuery); err != nil {
 		return protocodec.MustMarshal(reject(apierror.InvalidArgument, "decision query of %d bytes is malformed", len(encodedQuery)))
 	}
-	return protocodec.MustMarshal(group.answerQuery(&query))
+	return group.marshalResult(group.answerQuery(&query))
 }
 
 // isCheckedQuery checks the strings of the frequent queries, which an error can repeat. It is false for any other.
@@ -213,6 +228,8 @@ func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionR
 		return group.getSettlements(operation.GetSettlements)
 	case *statev1.DecisionQuery_GetStudy:
 		return group.getStudy(operation.GetStudy)
+	case *statev1.DecisionQuery_GetBundle:
+		return group.getBundle(operation.GetBundle)
 	case *statev1.DecisionQuery_ListStudies:
 		return group.listStudies(query.StudyPage)
 	case *statev1.DecisionQuery_ListAttempts:
@@ -241,6 +258,8 @@ func (group *Group) answerQuery(query *statev1.DecisionQuery) *statev1.DecisionR
 		return &statev1.DecisionResult{RequiredPolicies: group.requiredPolicies}
 	case *statev1.DecisionQuery_ListOpenStudies:
 		return group.listOpenStudies()
+	case *statev1.DecisionQuery_FindOwner:
+		return group.findOwner(operation.FindOwner)
 	case *statev1.DecisionQuery_GetStatistics:
 		return group.getStatistics()
 	default:

@@ -2,6 +2,7 @@ package decision
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 
@@ -58,6 +59,9 @@ func (group *Group) getOutcome(named *statev1.Subject, findsDroppedKey bool) *st
 		result := group.requireSealed(&statev1.DecisionResult{})
 		result.Sealed.RedactedId = group.makeRedactedID(named)
 		return result
+	} else if !found && findsDroppedKey {
+		// The caller asks each group that can have had the key.
+		return &statev1.DecisionResult{Error: DescribeAbsence(named)}
 	} else if !found {
 		return group.rejectEnded(named)
 	}
@@ -75,7 +79,7 @@ func (group *Group) rejectEnded(named subject) *statev1.DecisionResult {
 	if record == nil && group.mayBeDropped(named.GetAttempt().GetStudy(), named.GetAttempt().GetRound()) {
 		return reject(apierror.Stale, "%s has ended, and only the archive has its outcome", describeSubject(named))
 	} else if record == nil {
-		return &statev1.DecisionResult{Error: DescribeAbsence(named)}
+		return cmp.Or(group.checkSubjectOwner(named), &statev1.DecisionResult{Error: DescribeAbsence(named)})
 	}
 	result := reject(apierror.Stale, "%s", DescribeEnd(record.Outcome))
 	result.Outcome = record.Outcome

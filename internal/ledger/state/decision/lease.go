@@ -6,7 +6,9 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
 // A lease belongs to one incarnation of an aggregator, and covers all the
@@ -26,6 +28,8 @@ const (
 	MaxLeasePeerCount = 4
 	// maxOtherLoad keeps sums of loads from overflowing.
 	maxOtherLoad = 1 << 56
+	// From cluster version 4, an aggregator's load may exceed another's by 1/toleratedLoadDivisor of itself without a move.
+	toleratedLoadDivisor = 8
 )
 
 func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionResult {
@@ -89,6 +93,7 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 	for _, study := range result.Studies {
 		study.Spec, study.SpentUnits = nil, nil
 		study.Project, study.GrantUnits, study.FailureReason = "", nil, ""
+		study.Tuning, study.CommittedTuning = nil, nil
 	}
 	if request.ListsPeers {
 		group.describePeers(incarnation, result)
@@ -181,9 +186,10 @@ func (group *Group) moveStalledStudies(incarnation uint64, names []string) {
 	}
 }
 
-// canRunStudy is false for an aggregator that cannot parse study. It would keep the study, and leave a charged round unreleased.
+// canRunStudy is false for an aggregator that cannot parse study, and so would leave a charged round unreleased, or that
+// would ignore its tuning.
 func canRunStudy(lease *statev1.LeaseRecord, study *statev1.StudyRecord) bool {
-	return !lease.LacksEvaluationSum || study.Definition.EvaluationInterval == 0
+	return !lease.LacksEvaluationSum || study.Definition.EvaluationInterval == 0 && !study.Definition.HasSecondFormat && study.Tuning == nil
 }
 
 func needsAggregator(study *statev1.StudyRecord) bool {
@@ -205,7 +211,7 @@ func (group *Group) assignStudies() {
 	}
 }
 
-// rebalanceStudy moves a study if that strictly evens the load. It runs at a
+// rebalanceStudy moves a study if that is worthwhile. It runs at a
 // release, when the new aggregator has the most time before the next round.
 func (group *Group) rebalanceStudy(study *statev1.StudyRecord) {
 	if study.Incarnation == 0 {
@@ -216,10 +222,23 @@ func (group *Group) rebalanceStudy(study *statev1.StudyRecord) {
 	if len(candidates) == 0 {
 		return
 	}
-	if lease := findLeastLoaded(candidates, loads); getTotalLoad(lease, loads)+study.Definition.Load < getTotalLoad(
-		group.leases.Get(study.Incarnation), loads,
-	) {
+	if lease := findLeastLoaded(candidates, loads); group.newMoveTest(lease, loads)(study) {
 		group.moveStudy(study, lease.Incarnation)
+	}
+}
+
+// newMoveTest returns a function that reports whether an assigned study should move to lease for balance.
+//
+// A move makes each of the study's hospitals locate it, connect and download the whole model. Without a tolerance, a small
+// study would move at most releases, because its load is less than the error in the out-of-date totals.
+func (group *Group) newMoveTest(lease *statev1.LeaseRecord, loads map[uint64]uint64) func(*statev1.StudyRecord) bool {
+	hasTolerance := versioned.HasEntered(group.store, clusterversion.Fourth)
+	return func(study *statev1.StudyRecord) bool {
+		holderLoad, minDifference := getTotalLoad(group.leases.Get(study.Incarnation), loads), study.Definition.Load
+		if hasTolerance {
+			minDifference = max(minDifference, holderLoad/toleratedLoadDivisor)
+		}
+		return getTotalLoad(lease, loads)+minDifference < holderLoad
 	}
 }
 

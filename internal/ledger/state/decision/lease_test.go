@@ -9,6 +9,8 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
@@ -172,5 +174,44 @@ func TestStudiesOfAStoppedPeerAvoidAnAggregatorThatAwaitsAClient(t *testing.T) {
 	// The only aggregator gets every study, whatever it awaits.
 	if result = renewLease(&statev1.LeaseRenewal{Incarnation: isolated, StoppedIncarnations: []uint64{healthy}, AwaitsClient: true}); len(result.Studies) != 9 {
 		t.Errorf("the last aggregator has %d studies, expected 9", len(result.Studies))
+	}
+}
+
+// The loads are those of workloads/national.json, whose studies are created largest first.
+func TestSmallStudiesStopMovingOnceLoadsAreNearlyEven(t *testing.T) {
+	for version, expectsMoves := range map[uint32]bool{clusterversion.Third: true, clusterversion.Fourth: false} {
+		model, studyCount := newLeaseModel(t, 8, 16, 0), 0
+		for _, group := range model.groups {
+			versioned.WriteVersion(group.store, version)
+		}
+		for _, class := range []struct{ count, load int }{{150, 33334}, {10, 16667}, {240, 281}, {600, 63}} {
+			for range class.count {
+				studyCount++
+				model.groups[model.random.IntN(len(model.groups))].saveStudy(&statev1.StudyRecord{
+					State: studyRunning, CurrentRound: 1, Models: []*statev1.ModelRecord{{Metadata: &pomonav1.ModelVersion{}}},
+					Definition: &statev1.CreateStudy{Name: fmt.Sprint(studyCount), Load: uint64(class.load)},
+				})
+			}
+			model.renewLeases()
+		}
+		// Each study has a release in one of 50 intervals between renewals, on average.
+		var moveCounts [3]int
+		for interval := range 50 * len(moveCounts) {
+			model.renewLeases()
+			for _, group := range model.groups {
+				for _, study := range group.studies.SelectAll() {
+					if holder := study.Incarnation; model.random.IntN(50) == 0 {
+						if group.rebalanceStudy(study); study.Incarnation != holder {
+							moveCounts[interval/50]++
+						}
+					}
+				}
+			}
+		}
+		loads := slices.Sorted(maps.Values(model.sumTotalLoads()))
+		t.Logf("version %d: moves by period are %v, and loads from %d to %d", version, moveCounts, loads[0], loads[len(loads)-1])
+		if hasMoves := moveCounts[len(moveCounts)-1] > 10; hasMoves != expectsMoves || 7*loads[len(loads)-1] > 8*loads[0]+8 {
+			t.Errorf("version %d: expected over 10 moves in the last period to be %t, and loads within an eighth", version, expectsMoves)
+		}
 	}
 }

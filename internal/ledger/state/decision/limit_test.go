@@ -72,7 +72,7 @@ func TestStagingLimit(t *testing.T) {
 	makeFirstChunk := func(id, sizeBytes uint64) *statev1.StageChunk {
 		return &statev1.StageChunk{Blob: &statev1.Blob{Id: id, SizeBytes: sizeBytes}, Data: make([]byte, ChunkSize)}
 	}
-	group.expectRejection(makeFirstChunk(1, MaxBlobSize+1), apierror.InvalidArgument, "the limit is 268435456 bytes")
+	group.expectRejection(makeFirstChunk(1, MaxBlobSize+1), apierror.InvalidArgument, "the limit is 536870912 bytes")
 	for id := range uint64(maxStagedBytes / MaxBlobSize) {
 		group.mustApply(makeFirstChunk(id+1, MaxBlobSize))
 	}

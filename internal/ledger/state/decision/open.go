@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"cmp"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -40,16 +41,12 @@ func (group *Group) checkOpening(command *statev1.OpenTransaction) *statev1.Deci
 	if command.Id.GetKey() == "" {
 		return reject(apierror.InvalidArgument, "key is empty")
 	}
-	if existing, found := group.findTransaction(named); found {
-		if !group.matchesDigest(named, existing.RequestDigest, command.RequestDigest) {
-			if hasTokenForm(command.Id.Key) {
-				return reject(apierror.Conflict, "key was already used with a different request")
-			}
-			return reject(apierror.Conflict, "key %q was already used with a different request", command.Id.Key)
+	if !group.isKnownToBeNew(named, command.Granted.GetSearchedRecordCount()) {
+		if existing, found := group.findTransaction(named); found {
+			return group.repeatOpening(command, existing)
 		}
-		return describeTransaction(existing)
 	}
-	if rejection := group.checkKeyAge(command.Id.Key); rejection != nil {
+	if rejection := cmp.Or(group.checkKeyAge(command.Id.Key), group.checkLostKey(command.Id), group.checkKeyOwner(command.Id)); rejection != nil {
 		return rejection
 	}
 	if command.TimeoutMs == 0 || command.TimeoutMs > MaxTransactionTimeoutMs {
@@ -65,6 +62,18 @@ func (group *Group) checkOpening(command *statev1.OpenTransaction) *statev1.Deci
 		return rejection
 	}
 	return group.checkQueueRoom(command)
+}
+
+// repeatOpening answers a command whose key is that of existing.
+func (group *Group) repeatOpening(command *statev1.OpenTransaction, existing *statev1.TransactionRecord) *statev1.DecisionResult {
+	switch {
+	case group.matchesDigest(MakeTransactionSubject(command.Id), existing.RequestDigest, command.RequestDigest):
+		return describeTransaction(existing)
+	case hasTokenForm(command.Id.Key):
+		return reject(apierror.Conflict, "key was already used with a different request")
+	default:
+		return reject(apierror.Conflict, "key %q was already used with a different request", command.Id.Key)
+	}
 }
 
 // checkQueueRoom rejects an opening that would fix fewer shards than any retry needs for its reservation.

@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"math"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -21,14 +22,20 @@ const (
 	maxStallDurationMs = 30_000
 	// maxStallStepMs bounds what one step of the clock adds to a stall, from version 4.
 	maxStallStepMs = 10_000
+	// A queue gets an index when it exceeds maxScannedLength, and loses it at a quarter of that length. Every replica adds
+	// each decision to the queue of each of its shards, and few are ever looked up.
+	maxScannedLength = 512
 )
 
 // shardQueue holds one shard's unconfirmed decisions, of which the first has position cursor.
 type shardQueue struct {
-	cursor              uint64
-	decisions           []*statev1.ShardDecision
+	cursor    uint64
+	decisions []*statev1.ShardDecision
+	// sequences has the sequence number of each of decisions, and noSequence for each of expiredGrants.
+	sequences []uint64
+	// decisionsBySequence is nil while the queue is short.
 	decisionsBySequence map[uint64]*statev1.ShardDecision
-	// expiredGrants has the decisions with an aborted_bitmap, in order. They are not in decisionsBySequence.
+	// expiredGrants has the decisions with an aborted_bitmap, in order.
 	expiredGrants []*statev1.ShardDecision
 	// stallDurationMs is how long the first of decisions has been the same. It stays zero before version 3.
 	stallDurationMs uint64
@@ -41,22 +48,33 @@ func (queue *shardQueue) getEnd() uint64 { return queue.cursor + uint64(len(queu
 
 func (queue *shardQueue) isFull() bool { return len(queue.decisions) >= MaxQueueLength }
 
+// noSequence is above every sequence number that a shard accepts.
+const noSequence = math.MaxUint64
+
 // addDecision does not modify decision, which other queues may share.
 func (queue *shardQueue) addDecision(decision *statev1.ShardDecision) {
-	if queue.decisionsBySequence == nil {
-		queue.decisionsBySequence = map[uint64]*statev1.ShardDecision{}
-	}
+	sequence := decision.Sequence
 	if len(decision.AbortedBitmap) > 0 {
-		queue.expiredGrants = append(queue.expiredGrants, decision)
-	} else {
-		queue.decisionsBySequence[decision.Sequence] = decision
+		sequence, queue.expiredGrants = noSequence, append(queue.expiredGrants, decision)
 	}
-	queue.decisions = append(queue.decisions, decision)
+	queue.decisions, queue.sequences = append(queue.decisions, decision), append(queue.sequences, sequence)
+	if queue.decisionsBySequence != nil {
+		queue.decisionsBySequence[sequence] = decision
+	} else if len(queue.decisions) > maxScannedLength {
+		queue.decisionsBySequence = make(map[uint64]*statev1.ShardDecision, len(queue.decisions))
+		for offset, sequence := range queue.sequences {
+			queue.decisionsBySequence[sequence] = queue.decisions[offset]
+		}
+	}
 }
 
 // findDecision returns the queue's decision on the hold of sequence, or nil.
-func (queue *shardQueue) findDecision(sequence uint64) *statev1.ShardDecision {
-	decision := queue.decisionsBySequence[sequence]
+func (queue *shardQueue) findDecision(sequence uint64) (decision *statev1.ShardDecision) {
+	if queue.decisionsBySequence != nil {
+		decision = queue.decisionsBySequence[sequence]
+	} else if offset := slices.Index(queue.sequences, sequence); offset >= 0 {
+		decision = queue.decisions[offset]
+	}
 	if decision == nil && slices.ContainsFunc(queue.expiredGrants, func(grant *statev1.ShardDecision) bool {
 		return sequenceset.Contains(grant.Sequence, grant.AbortedBitmap, sequence)
 	}) {
@@ -68,13 +86,15 @@ func (queue *shardQueue) findDecision(sequence uint64) *statev1.ShardDecision {
 // advanceCursor discards the decisions before cursor, which must not be past the end.
 func (queue *shardQueue) advanceCursor(cursor uint64) {
 	for ; queue.cursor < cursor; queue.cursor++ {
-		if len(queue.decisions[0].AbortedBitmap) > 0 {
+		if queue.sequences[0] == noSequence {
 			queue.expiredGrants = queue.expiredGrants[1:]
-		} else {
-			delete(queue.decisionsBySequence, queue.decisions[0].Sequence)
 		}
+		delete(queue.decisionsBySequence, queue.sequences[0])
 		queue.decisions[0] = nil
-		queue.decisions, queue.stallDurationMs = queue.decisions[1:], 0
+		queue.decisions, queue.sequences, queue.stallDurationMs = queue.decisions[1:], queue.sequences[1:], 0
+	}
+	if len(queue.decisions) <= maxScannedLength/4 {
+		queue.decisionsBySequence = nil
 	}
 }
 

@@ -32,6 +32,7 @@ func (group *Group) appendHistory(record *pomonav1.AuditRecord) {
 	historyKey := makeHistoryKey(record.Position)
 	group.store.Set(historyKey, encoded)
 	group.store.Set(makeSubjectIndexKey(record.Outcome), historyKey)
+	group.recentSubjects.addRecord(record)
 	hash := sha256.Sum256(encoded)
 	group.historyLength, group.historyHeadSHA256 = record.Position+1, hash[:]
 }

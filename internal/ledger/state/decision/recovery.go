@@ -93,6 +93,14 @@ func (recovery *Recovery) HasDecisionsFrom(shard uint32, position uint64) bool {
 // GetNextSequence returns the lowest sequence number that the replayed log has not used.
 func (recovery *Recovery) GetNextSequence() uint64 { return recovery.group.nextSequence }
 
+// GetFloorSequence returns the lowest sequence number that the replayed log has not decided.
+func (recovery *Recovery) GetFloorSequence() uint64 { return recovery.group.floorSequence }
+
+// IsUnopened reports whether the replayed log has neither opened nor aborted sequence. It must precede the RestoreGroup command.
+func (recovery *Recovery) IsUnopened(sequence uint64) bool {
+	return sequence >= recovery.group.nextSequence || recovery.group.findGrant(sequence) != nil
+}
+
 // ListPolicies returns the policies that the group requires.
 func (recovery *Recovery) ListPolicies() []*pomonav1.Policy {
 	return recovery.group.requiredPolicies.Policies

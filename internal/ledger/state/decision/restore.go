@@ -38,6 +38,11 @@ func (group *Group) restoreGroup(command *statev1.RestoreGroup) *statev1.Decisio
 	if command.FirstSequence < group.nextSequence {
 		return reject(apierror.InvalidArgument, "first_sequence is %d, expected at least %d", command.FirstSequence, group.nextSequence)
 	}
+	for _, digest := range command.LostKeyDigests {
+		if len(digest) != len(transactionDigest{}) {
+			return reject(apierror.InvalidArgument, "lost_key_digests has one of %d bytes, expected %d", len(digest), len(transactionDigest{}))
+		}
+	}
 	restoresByStudy := map[string]*statev1.StudyRestore{}
 	for _, restore := range command.Studies {
 		restoresByStudy[restore.Study] = restore
@@ -51,6 +56,7 @@ func (group *Group) restoreGroup(command *statev1.RestoreGroup) *statev1.Decisio
 		undecidedByStudy[study.Definition.Name] = group.findUndecidedAttempt(study)
 	}
 	group.endUndecided()
+	group.addLostKeys(command.LostKeyDigests)
 	for _, study := range group.studies.SelectAll() {
 		restore := restoresByStudy[study.Definition.Name]
 		group.skipUnknownRounds(study, undecidedByStudy[study.Definition.Name], restore)

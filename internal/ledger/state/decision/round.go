@@ -22,6 +22,7 @@ func (group *Group) recordRoundCommit(study *statev1.StudyRecord, round *statev1
 		spentUnits[policyID] = spent + min(accounting.GetUnits(costUnits, policyID), math.MaxUint64-spent)
 	}
 	study.CommittedRound, study.SpentUnits, study.ChargedSlot = round, spentUnits, study.Slot
+	study.CommittedTuning = study.Tuning
 	study.PeakDeniedPercent, study.FailureReason = max(study.PeakDeniedPercent, study.DeniedPercent), ""
 	if study.IsDeniedPercentComplete {
 		study.MeasuredRoundCount++
@@ -51,6 +52,11 @@ func (group *Group) getCommittedRound(query *statev1.GetCommittedRound) *statev1
 	if round == nil || study.CurrentRound != query.Request.GetRound() {
 		return reject(apierror.Stale, "round %d of study %q is not between its commit and its release",
 			query.Request.GetRound(), study.Definition.Name)
+	}
+	if query.Request.GetSumOffsetBytes() > 0 && query.Trustee == "" {
+		return &statev1.DecisionResult{MaskedSum: round.MaskedSum, CommittedRound: &pomonav1.GetCommittedRoundResponse{
+			Attempt: getLatestAttemptID(study), SealedSum: &pomonav1.SealedSum{},
+		}}
 	}
 	sealedSum := &pomonav1.SealedSum{UnmaskingRecord: group.readBlob(round.UnmaskingRecord)}
 	var unreadSum *statev1.Blob

@@ -16,6 +16,8 @@ import (
 // rest is also held in memory.
 //
 //	"#"                     DecisionGroupRecord
+//	"#delegation", "#kept/" see delegation.go (cluster version 4)
+//	"#lost/" digest         see lostkey.go (cluster version 4)
 //	"#manifest"             see manifest.go (cluster version 3)
 //	"#policies"             see policy.go (cluster version 3)
 //	"#sealed"               SealedHistory (cluster version 4)
@@ -84,7 +86,9 @@ func (group *Group) loadState() error {
 	group.leases, tableErrors[3] = statestore.OpenTable(group.store, leaseCodec)
 	group.stagedBlobs, tableErrors[4] = statestore.OpenTable(group.store, stagedBlobCodec)
 	group.grants, tableErrors[5] = statestore.OpenTable(group.store, grantCodec)
-	if err := errors.Join(errors.Join(tableErrors[:]...), group.loadRequiredPolicies(), group.loadSealedHistory()); err != nil {
+	if err := errors.Join(
+		errors.Join(tableErrors[:]...), group.loadRequiredPolicies(), group.loadSealedHistory(), group.loadDelegation(), group.loadLostKeys(),
+	); err != nil {
 		return err
 	}
 
@@ -93,6 +97,7 @@ func (group *Group) loadState() error {
 	}
 	group.nowMs, group.salt = header.NowMs, header.Salt
 	group.historyLength, group.historyHeadSHA256 = header.HistoryLength, header.HistoryHeadSha256
+	group.recentSubjects.firstPosition = header.HistoryLength
 	group.nextSequence, group.floorSequence = header.NextSequence, header.NextSequence
 	for transaction := range group.transactions.IterateUnordered() {
 		group.undecided[transaction.Reservation.GetSequence()] = struct{}{}

@@ -34,7 +34,7 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 			return reject(apierror.Conflict, "study %q exists with allow_noisy_rounds %t: change it with study resume %[1]s --allow-noisy-rounds=%[3]t",
 				command.Name, existing.Definition.AllowNoisyRounds, command.AllowNoisyRounds)
 		}
-		if rejection := checkRepeatedSettings(existing, command); rejection != nil {
+		if rejection := cmp.Or(checkRepeatedSettings(existing, command), checkRepeatedTuning(existing, command)); rejection != nil {
 			return rejection
 		}
 		return group.describeStudies(existing)
@@ -42,6 +42,9 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 	if command.Name == "" || command.RoundCount == 0 || command.RetainedVersionCount == 0 {
 		return reject(apierror.InvalidArgument, "name %q, round_count %d and retained_version_count %d must all be set",
 			command.Name, command.RoundCount, command.RetainedVersionCount)
+	}
+	if rejection := group.checkStudyOwner(command.Name); rejection != nil {
+		return rejection
 	}
 	if group.hasAttemptHistory(command.Name) {
 		return reject(apierror.Conflict, "name %q belongs to a study that a restore lost: choose another", command.Name)
@@ -53,10 +56,10 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 	if rejection := cmp.Or(group.checkNewGrant(command.Grant), group.checkStudyShare(command)); rejection != nil {
 		return rejection
 	}
-	if rejection := group.checkStaged(command.InitialWeights); rejection != nil {
+	if rejection := group.checkStaged(command.InitialWeights, command.Bundle); rejection != nil {
 		return rejection
 	}
-	group.claimBlobs(command.InitialWeights)
+	group.claimBlobs(command.InitialWeights, command.Bundle)
 	study := &statev1.StudyRecord{
 		Definition:   command,
 		State:        studyRunning,
@@ -66,6 +69,7 @@ func (group *Group) createStudy(command *statev1.CreateStudy) *statev1.DecisionR
 			Weights:  command.InitialWeights,
 		}},
 	}
+	group.setTuning(study, command.Tuning, command.Owner)
 	group.saveStudy(study)
 	group.assignStudies()
 	return group.describeStudies(study)
@@ -141,7 +145,7 @@ func (group *Group) changeStudyState(study *statev1.StudyRecord, state pomonav1.
 func (group *Group) findStudy(name string) (*statev1.StudyRecord, *statev1.DecisionResult) {
 	study := group.studies.Get(name)
 	if study == nil {
-		return nil, reject(apierror.NotFound, "study %q does not exist", name)
+		return nil, cmp.Or(group.checkStudyOwner(name), reject(apierror.NotFound, "study %q does not exist", name))
 	}
 	return study, nil
 }
@@ -179,6 +183,14 @@ func (group *Group) getStudy(query *pomonav1.GetStudyRequest) *statev1.DecisionR
 		return rejection
 	}
 	return group.describeStudies(study)
+}
+
+func (group *Group) getBundle(query *pomonav1.GetBundleRequest) *statev1.DecisionResult {
+	study, rejection := group.findStudy(query.Study)
+	if rejection != nil {
+		return rejection
+	}
+	return &statev1.DecisionResult{Bundle: study.Definition.Bundle}
 }
 
 // listStudies returns all studies if page is nil. It returns none if the first exceeds max_bytes.
@@ -231,6 +243,7 @@ func (group *Group) describeStudies(studies ...*statev1.StudyRecord) *statev1.De
 			MeasuredRoundCount:      study.MeasuredRoundCount,
 		})
 		describeGrant(study, result.Studies[len(result.Studies)-1])
+		describeTuning(study, result.Studies[len(result.Studies)-1])
 	}
 	return result
 }

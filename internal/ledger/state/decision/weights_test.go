@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -165,13 +166,37 @@ func TestRestoreRecoversVersionsWhoseStepsTheLogOmits(t *testing.T) {
 		}, func(command *statev1.DecisionCommand) { study.Apply(protocodec.MustMarshal(command)) })
 		study.mustApply(&statev1.RestoreGroup{RestoreId: "r", FirstSequence: 1000, Studies: []*statev1.StudyRestore{restore}})
 		study.checkVersions(t, expected)
-		latest := testutil.Must(ReadLatestModel(testStudy, func(read func(*Group)) error {
+		var latest *statev1.ArchivedModel
+		testutil.RequireNoError(t, ReadModel(testStudy, nil, func(read func(*Group)) error {
 			read(study.Group)
+			return nil
+		}, func(part *statev1.ArchivedModel, _ bool) error {
+			latest = part
 			return nil
 		}))
 		if !bytes.Equal(latest.Weights, study.versions[expected].File) ||
 			!bytes.Equal(latest.OptimizerState, study.versions[archivedVersion].OptimizerState) {
 			t.Errorf("archived version %d: the study continues from other weights, or another optimizer state", archivedVersion)
 		}
+	}
+}
+
+func TestReadModelSplitsALargeVersion(t *testing.T) {
+	study := newSteppedStudy(t, modelPartBytes/4)
+	study.mustApply(study.makeNextRelease(false))
+	var weights, optimizerState []byte
+	var isLastByPart []bool
+	testutil.RequireNoError(t, ReadModel(testStudy, nil, func(read func(*Group)) error {
+		read(study.Group)
+		return nil
+	}, func(part *statev1.ArchivedModel, isLast bool) error {
+		weights, optimizerState = append(weights, part.Weights...), append(optimizerState, part.OptimizerState...)
+		isLastByPart = append(isLastByPart, isLast)
+		return nil
+	}))
+	if expected := study.versions[2]; !bytes.Equal(weights, expected.File) || !bytes.Equal(optimizerState, expected.OptimizerState) ||
+		!slices.Equal(isLastByPart, []bool{false, true}) {
+		t.Errorf("parts with isLast %v have %d bytes of weights and %d of state, expected two with those of version 2",
+			isLastByPart, len(weights), len(optimizerState))
 	}
 }

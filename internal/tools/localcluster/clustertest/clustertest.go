@@ -25,8 +25,10 @@ import (
 const startTimeout = 2 * time.Minute
 
 // RaceEnvironment makes a process exit at its first data race, which then fails the test, and
-// removes the race detector's delay of one second at exit.
-const RaceEnvironment = "GORACE=halt_on_error=1 atexit_sleep_ms=0"
+// removes the race detector's delay of one second at exit. Up to the threshold, the detector overwrites an allocation's
+// shadow memory instead of mapping it again, which would flush the TLBs once for each page. The threshold is below the
+// size of the blocks that package memory reserves and never touches. See journal/race-detector-stalls.md.
+const RaceEnvironment = "GORACE=halt_on_error=1 atexit_sleep_ms=0 clear_shadow_mmap_threshold=25165824"
 
 // moduleDirectory is found at startup, before a test can change the working directory.
 var moduleDirectory, errModuleDirectory = findModuleDirectory()

@@ -7,7 +7,6 @@ package approval
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,18 +22,20 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/pomona-consortium/pomona/internal/ops/config"
+	"github.com/pomona-consortium/pomona/internal/study/bundle"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // A study's record is the file STUDY.approval: one JSON object with "format_version", the fields
-// of Record and, from version 2, "file_id" and "crc32".
+// of Record and, from version 2, "file_id" and "crc32". Only a record with Standing has version 3.
 const (
-	formatVersion  = 2
-	lockTimeout    = 20 * time.Second
-	lockRetryDelay = 2 * time.Millisecond
-	fileSuffix     = ".approval"
-	lockFileName   = "approvals.lock"
-	maxRecordBytes = 4 << 10
+	formatVersion         = 2
+	standingFormatVersion = 3
+	lockTimeout           = 20 * time.Second
+	lockRetryDelay        = 2 * time.Millisecond
+	fileSuffix            = ".approval"
+	lockFileName          = "approvals.lock"
+	maxRecordBytes        = 4 << 10
 )
 
 // recordNamePattern matches a valid study name with fileSuffix, and so not the "._STUDY.approval" that macOS adds.
@@ -47,25 +48,14 @@ var (
 	ErrRevoked = fmt.Errorf("was revoked, and is %w", ErrNotApproved)
 	// errSuspended is the ErrNotApproved of a record with IsSuspended.
 	errSuspended = fmt.Errorf("%w until you approve it again", ErrNotApproved)
+	// ErrExpired is the ErrNotApproved of a study whose standing approval has passed its end date.
+	ErrExpired = fmt.Errorf("has expired, and is %w", ErrNotApproved)
 	// ErrRoundLimit means that the agent has joined all the rounds that were approved.
 	ErrRoundLimit = errors.New("all approved rounds are used")
 )
 
 // Hash is the SHA-256 of a study's specification. Its text is hex.
-type Hash [32]byte
-
-// MarshalText implements [encoding.TextMarshaler].
-func (hash Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, hash[:]), nil }
-
-// UnmarshalText accepts either letter case.
-func (hash *Hash) UnmarshalText(text []byte) error {
-	decoded, err := hex.DecodeString(string(text))
-	if err != nil || len(decoded) != len(hash) {
-		return fmt.Errorf("hash has %d characters, expected 64 hexadecimal digits", len(text))
-	}
-	*hash = Hash(decoded)
-	return nil
-}
+type Hash = bundle.Digest
 
 // Record is the state of one study's approval.
 type Record struct {
@@ -77,6 +67,9 @@ type Record struct {
 	UsedRoundCount uint64 `json:"used_round_count"`
 	// LastRound is the latest round joined. Its retries are free, because at most one attempt commits.
 	LastRound uint64 `json:"last_round"`
+	// Standing names the standing approval that admitted the study, if one did, and EndDate is its last day.
+	Standing string `json:"standing,omitempty"`
+	EndDate  Date   `json:"end_date,omitempty"`
 	// IsSuspended means that the file may lack a revocation or used rounds: it is a copy, or the account's count is corrupt.
 	// It is not stored.
 	IsSuspended bool `json:"suspended,omitempty"`
@@ -96,8 +89,8 @@ func parseRecord(data []byte, study string) (recordFile, error) {
 	if err := json.Unmarshal(data, &file); err != nil {
 		return recordFile{}, err
 	}
-	if file.FormatVersion < 1 || file.FormatVersion > formatVersion {
-		return recordFile{}, fmt.Errorf("format_version is %d, expected 1 to %d", file.FormatVersion, formatVersion)
+	if file.FormatVersion < 1 || file.FormatVersion > standingFormatVersion {
+		return recordFile{}, fmt.Errorf("format_version is %d, expected 1 to %d", file.FormatVersion, standingFormatVersion)
 	}
 	// A missing or misspelled field would otherwise read as zero rounds used, or as not revoked. This also compares the checksum.
 	if file.Study, file.IsSuspended = study, false; !bytes.Equal(data, encodeRecord(file)) {
@@ -113,10 +106,10 @@ func encodeRecord(file recordFile) []byte {
 	return marshalRecord(file)
 }
 
-func marshalRecord(file recordFile) []byte {
+func marshalRecord(file any) []byte {
 	data, err := json.Marshal(file)
 	if err != nil {
-		panic(err) // Strings, integers and hashes always marshal.
+		panic(err) // Strings, finite numbers and hashes always marshal.
 	}
 	return append(data, '\n')
 }
@@ -126,11 +119,12 @@ type Store struct {
 	directory string
 	// markerPrefixes start the paths at which a revocation's marker may be, in order of preference.
 	markerPrefixes []string
+	batcher        roundBatcher
 }
 
 // NewStore returns the store of a client's configuration, which has the table [agent]. It changes no file.
 func NewStore(loaded *config.Config) *Store {
-	return &Store{loaded.Agent.DataDirectory, listMarkerPrefixes(loaded)}
+	return &Store{directory: loaded.Agent.DataDirectory, markerPrefixes: listMarkerPrefixes(loaded)}
 }
 
 // CreateDirectory must precede the first change.
@@ -147,7 +141,7 @@ func (store *Store) readRecord(study string) (Record, error) {
 		return Record{}, err
 	}
 	path := filepath.Join(store.directory, study+fileSuffix)
-	file, err := os.Open(path)
+	data, fileID, err := readIdentifiedFile(path, maxRecordBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		if hasMarker, err := store.hasRevocationMarker(study); err != nil {
 			return Record{}, err
@@ -157,12 +151,6 @@ func (store *Store) readRecord(study string) (Record, error) {
 		return Record{}, fmt.Errorf("study %q is %w", study, ErrNotApproved)
 	}
 	if err != nil {
-		return Record{}, err
-	}
-	defer file.Close()
-	data, readErr := io.ReadAll(io.LimitReader(file, maxRecordBytes))
-	fileID, err := getFileID(file)
-	if err := errors.Join(readErr, err); err != nil {
 		return Record{}, err
 	}
 	stored, err := parseRecord(data, study)
@@ -177,12 +165,12 @@ func (store *Store) readRecord(study string) (Record, error) {
 	if err := store.restoreRoundCount(&stored.Record); err != nil {
 		return Record{}, err
 	}
-	isCopy := stored.FormatVersion == formatVersion && stored.FileID != fileID
+	isCopy := stored.FormatVersion >= formatVersion && stored.FileID != fileID
 	stored.IsSuspended = (stored.IsSuspended || isCopy) && !stored.IsRevoked
 	return stored.Record, nil
 }
 
-// FindApproval returns the record of a study that is approved, and neither revoked nor suspended.
+// FindApproval returns the record of a study that is approved, and not revoked, suspended or expired.
 func (store *Store) FindApproval(study string) (Record, error) {
 	record, err := store.readRecord(study)
 	if err == nil && record.IsRevoked {
@@ -191,6 +179,9 @@ func (store *Store) FindApproval(study string) (Record, error) {
 	if record.IsSuspended {
 		return Record{}, fmt.Errorf("the approval of study %q is a copy or has a corrupt round count, and may lack a revocation "+
 			"or used rounds, so it is %w", study, errSuspended)
+	}
+	if record.EndDate.HasPassed(time.Now()) {
+		return Record{}, fmt.Errorf("study %q, which the standing approval %q covered until %s, %w", study, record.Standing, record.EndDate, ErrExpired)
 	}
 	return record, err
 }
@@ -204,15 +195,33 @@ func (store *Store) CheckApproval(study string, hash Hash) (Record, error) {
 	return record, err
 }
 
+// GetWriteTime returns when a study's record was last written, or the zero time.
+func (store *Store) GetWriteTime(study string) time.Time {
+	info, err := os.Stat(filepath.Join(store.directory, study+fileSuffix))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// ListStudies returns the name of each study that has a record, and reads none.
+func (store *Store) ListStudies() ([]string, error) {
+	names, err := config.ListNames(store.directory, recordNamePattern)
+	for index, name := range names {
+		names[index] = strings.TrimSuffix(name, fileSuffix)
+	}
+	return names, err
+}
+
 // ListRecords returns every record, the revoked ones included.
 func (store *Store) ListRecords() ([]Record, error) {
-	names, err := config.ListNames(store.directory, recordNamePattern)
+	names, err := store.ListStudies()
 	if err != nil {
 		return nil, err
 	}
 	records := []Record{}
 	for _, name := range names {
-		record, err := store.readRecord(strings.TrimSuffix(name, fileSuffix))
+		record, err := store.readRecord(name)
 		if err != nil {
 			return nil, err
 		}
@@ -224,10 +233,10 @@ func (store *Store) ListRecords() ([]Record, error) {
 // UpgradeRecords rewrites each record that is not suspended, which gives one of format_version 1 its file_id, and a
 // revocation its marker. A record that fails does not stop the others.
 func (store *Store) UpgradeRecords() error {
-	names, err := config.ListNames(store.directory, recordNamePattern)
+	names, err := store.ListStudies()
 	for _, name := range names {
 		_, writeErr := store.replaceRecord(func() (Record, error) {
-			record, err := store.readRecord(strings.TrimSuffix(name, fileSuffix))
+			record, err := store.readRecord(name)
 			if record.IsSuspended {
 				return Record{}, ErrNotApproved
 			}
@@ -241,7 +250,7 @@ func (store *Store) UpgradeRecords() error {
 }
 
 // ApproveStudy allows roundLimit rounds in total. The rounds already used under the same hash still
-// count, also after a revocation. It ends a suspension.
+// count, also after a revocation. It ends a suspension, and makes the study independent of a standing approval.
 func (store *Store) ApproveStudy(study string, hash Hash, roundLimit uint64) (Record, error) {
 	return store.replaceRecord(func() (Record, error) {
 		record, err := store.readRecord(study)
@@ -251,7 +260,7 @@ func (store *Store) ApproveStudy(study string, hash Hash, roundLimit uint64) (Re
 		if err != nil || record.Hash != hash {
 			record = Record{Study: study, Hash: hash}
 		}
-		record.IsRevoked, record.RoundLimit = false, roundLimit
+		record.IsRevoked, record.RoundLimit, record.Standing, record.EndDate = false, roundLimit, "", ""
 		err = store.restoreRoundCount(&record)
 		return record, err
 	})
@@ -288,12 +297,6 @@ func (store *Store) RevokeStudy(study string) (Record, error) {
 	return record, err
 }
 
-// UseRound durably counts round against the limit. The agent may train in the round only if it succeeds.
-func (store *Store) UseRound(study string, hash Hash, round uint64) error {
-	_, err := store.replaceRecord(func() (Record, error) { return store.countRound(study, hash, round) })
-	return err
-}
-
 // CheckRound returns the error that UseRound would, and counts nothing.
 func (store *Store) CheckRound(study string, hash Hash, round uint64) error {
 	_, err := store.countRound(study, hash, round)
@@ -316,13 +319,22 @@ func (store *Store) countRound(study string, hash Hash, round uint64) (Record, e
 	return record, nil
 }
 
-// replaceRecord calls computeRecord and stores its result, under the lock.
-func (store *Store) replaceRecord(computeRecord func() (Record, error)) (Record, error) {
+// lockStore excludes every other writer until the result is closed.
+func (store *Store) lockStore() (io.Closer, error) {
 	lock := flock.New(filepath.Join(store.directory, lockFileName))
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
 	if _, err := lock.TryLockContext(ctx, lockRetryDelay); err != nil {
-		return Record{}, fmt.Errorf("lock %s, which a suspended agent may hold: %w", lock.Path(), err)
+		return nil, fmt.Errorf("lock %s, which a suspended agent may hold: %w", lock.Path(), err)
+	}
+	return lock, nil
+}
+
+// replaceRecord calls computeRecord and stores its result, under the lock.
+func (store *Store) replaceRecord(computeRecord func() (Record, error)) (Record, error) {
+	lock, err := store.lockStore()
+	if err != nil {
+		return Record{}, err
 	}
 	defer lock.Close()
 	record, err := computeRecord()
@@ -330,16 +342,44 @@ func (store *Store) replaceRecord(computeRecord func() (Record, error)) (Record,
 		return Record{}, err
 	}
 	record.IsSuspended = false
-	path := filepath.Join(store.directory, record.Study+fileSuffix)
-	err = config.ReplaceFiles([]string{path}, 0o600, func(_ string, file *os.File) error {
+	return record, store.writeRecord(record)
+}
+
+// writeRecord requires the lock.
+func (store *Store) writeRecord(record Record) error {
+	file := recordFile{FormatVersion: formatVersion, Record: record}
+	if record.Standing != "" {
+		file.FormatVersion = standingFormatVersion
+	}
+	err := writeIdentifiedFile(filepath.Join(store.directory, record.Study+fileSuffix), func(fileID string) []byte {
+		file.FileID = fileID
+		return encodeRecord(file)
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.updateRevocationMarker(record), store.writeRoundCount(record))
+}
+
+// writeIdentifiedFile durably replaces path by a file whose content has its own ID, which a copy lacks.
+func writeIdentifiedFile(path string, encodeContent func(fileID string) []byte) error {
+	return config.ReplaceFiles([]string{path}, 0o600, func(_ string, file *os.File) error {
 		fileID, err := getFileID(file)
 		if err == nil {
-			_, err = file.Write(encodeRecord(recordFile{FormatVersion: formatVersion, Record: record, FileID: fileID}))
+			_, err = file.Write(encodeContent(fileID))
 		}
 		return err
 	})
+}
+
+// readIdentifiedFile returns at most maxBytes of a file, and its ID.
+func readIdentifiedFile(path string, maxBytes int64) (data []byte, fileID string, err error) {
+	file, err := os.Open(path)
 	if err != nil {
-		return Record{}, err
+		return nil, "", err
 	}
-	return record, errors.Join(store.updateRevocationMarker(record), store.writeRoundCount(record))
+	defer file.Close()
+	data, readErr := io.ReadAll(io.LimitReader(file, maxBytes))
+	fileID, err = getFileID(file)
+	return data, fileID, errors.Join(readErr, err)
 }

@@ -24,7 +24,7 @@ func expectError(t *testing.T, err, expected error) {
 }
 
 func openApprovedStore(t *testing.T, roundLimit uint64) *Store {
-	store := &Store{filepath.Join(t.TempDir(), "data"), []string{filepath.Join(t.TempDir(), "account", "agent.")}}
+	store := &Store{directory: filepath.Join(t.TempDir(), "data"), markerPrefixes: []string{filepath.Join(t.TempDir(), "account", "agent.")}}
 	err := store.CreateDirectory()
 	expectError(t, err, nil)
 	_, err = store.ApproveStudy("heart", testHash, roundLimit)
@@ -37,7 +37,7 @@ func TestRoundLimitSurvivesReopeningAndRevocation(t *testing.T) {
 	for _, round := range []uint64{3, 3, 7, 7} {
 		expectError(t, store.UseRound("heart", testHash, round), nil)
 	}
-	store = &Store{store.directory, store.markerPrefixes}
+	store = &Store{directory: store.directory, markerPrefixes: store.markerPrefixes}
 	err := store.CreateDirectory()
 	expectError(t, err, nil)
 	expectError(t, store.UseRound("heart", testHash, 8), ErrRoundLimit)
@@ -87,7 +87,7 @@ func TestDamagedRecordIsRefused(t *testing.T) {
 	store := openApprovedStore(t, 2)
 	valid := string(encodeRecord(recordFile{FormatVersion: 1, Record: Record{Study: "heart", Hash: testHash, RoundLimit: 2}}))
 	for content, expected := range map[string]string{
-		strings.Replace(valid, `"format_version":1`, `"format_version":3`, 1): "format_version is 3",
+		strings.Replace(valid, `"format_version":1`, `"format_version":4`, 1): "format_version is 4",
 		strings.Replace(valid, `"used_round_count":0,`, "", 1):                "corrupt",
 		strings.Replace(valid, "heart", "lung", 1):                            "corrupt",
 		valid[:20]: "unexpected end",
@@ -285,7 +285,7 @@ func TestRevocationUsesFirstWritableDirectoryOutsideDataDirectory(t *testing.T) 
 }
 
 func FuzzParseRecord(f *testing.F) {
-	f.Add(encodeRecord(recordFile{formatVersion, Record{"heart", testHash, true, 5, 2, 9, false}, "1/2", ""}))
+	f.Add(encodeRecord(recordFile{formatVersion, Record{"heart", testHash, true, 5, 2, 9, "", "", false}, "1/2", ""}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := parseRecord(data, "heart"); err == nil && (record.Study != "heart" || !bytes.Equal(encodeRecord(record), data)) {
 			t.Errorf("%q parses as %+v, which is another study's or encodes differently", data, record)

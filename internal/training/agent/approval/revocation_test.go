@@ -27,7 +27,7 @@ func TestNamesWithPeriodsHaveDistinctMarkers(t *testing.T) {
 
 func TestSuspendedApprovalStopsAGoProgram(t *testing.T) {
 	store := openApprovedStore(t, 2)
-	copied := &Store{filepath.Join(t.TempDir(), "copy"), store.markerPrefixes}
+	copied := &Store{directory: filepath.Join(t.TempDir(), "copy"), markerPrefixes: store.markerPrefixes}
 	expectError(t, os.CopyFS(copied.directory, os.DirFS(store.directory)), nil)
 	expectError(t, copied.CheckRevocation("heart"), ErrRevoked)
 	expectError(t, copied.CheckRevocation("other"), nil)

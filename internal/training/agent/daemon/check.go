@@ -28,6 +28,8 @@ const (
 	expiryWarningPeriod = 30 * 24 * time.Hour
 	// readinessTimeout allows for the ledger's own timeouts on servers that do not answer.
 	readinessTimeout = 15 * time.Second
+	// runnerAnswerTimeout allows for a daemon that is importing PyTorch.
+	runnerAnswerTimeout = time.Minute
 )
 
 // Severity says whether a finding keeps the agent from training.
@@ -80,7 +82,7 @@ func CheckSetup(ctx context.Context, path string) []Finding {
 		return findings
 	}
 	manifest := loaded.Identity.GetManifest()
-	daemonFinding, status := checkDaemon(ctx, loaded.Agent.SocketPath, loaded.Identity.GetPrincipal())
+	daemonFinding, status := checkDaemon(ctx, loaded)
 	findings = append(
 		findings, newFinding("manifest", fmt.Sprintf("sequence %d, %d hospitals, digest %s",
 			manifest.Sequence, len(manifest.Hospitals), manifest.GetDigest()), nil), checkCertificate(loaded),
@@ -167,7 +169,15 @@ func checkDataDirectory(directory string) Finding {
 }
 
 // checkDaemon waits up to checkTimeout for a daemon that is starting.
-func checkDaemon(ctx context.Context, path string, expected identity.Principal) (_ Finding, status daemonStatus) {
+func checkDaemon(ctx context.Context, loaded *config.Config) (Finding, daemonStatus) {
+	answerTimeout := checkTimeout
+	if loaded.Runner != nil {
+		answerTimeout = runnerAnswerTimeout
+	}
+	return checkSocket(ctx, loaded.Agent.SocketPath, loaded.Identity.GetPrincipal(), answerTimeout)
+}
+
+func checkSocket(ctx context.Context, path string, expected identity.Principal, answerTimeout time.Duration) (_ Finding, status daemonStatus) {
 	if err := checkSocketPath(path); err != nil {
 		return newFinding("daemon", "", err), status
 	}
@@ -182,7 +192,7 @@ func checkDaemon(ctx context.Context, path string, expected identity.Principal) 
 	}
 	defer conn.Close()
 	// The kernel accepts connections for a suspended process. A running one answers an empty request.
-	err = errors.Join(conn.SetDeadline(time.Now().Add(checkTimeout)), writeFrame(conn, nil, nil))
+	err = errors.Join(conn.SetDeadline(time.Now().Add(answerTimeout)), writeFrame(conn, nil, nil))
 	if err == nil {
 		err = binary.Read(conn, binary.LittleEndian, new([2]uint32))
 	}
@@ -190,7 +200,7 @@ func checkDaemon(ctx context.Context, path string, expected identity.Principal) 
 		err = json.NewDecoder(conn).Decode(&status)
 	}
 	if err != nil {
-		return Finding{"daemon", SeverityFailed, "does not answer: " + err.Error(), "restart 'pomona agent'"}, status
+		return Finding{"daemon", SeverityFailed, "does not answer: " + err.Error(), "restart 'pomona agent', and read its log"}, status
 	}
 	if status.Principal != "" && status.Principal != expected.String() {
 		return Finding{"daemon", SeverityFailed, fmt.Sprintf("runs as %s, expected %s", status.Principal, expected), "restart 'pomona agent'"}, status

@@ -65,11 +65,11 @@ func TestCheckDaemon(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "d", "s")
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if finding, _ := checkDaemon(ctx, path, identity.Principal{}); finding.Severity != SeverityFailed {
+	if finding, _ := checkSocket(ctx, path, identity.Principal{}, checkTimeout); finding.Severity != SeverityFailed {
 		t.Errorf("without a socket: finding is %+v, expected a failure", finding)
 	}
 	defer testutil.Must(net.Listen("unix", path)).Close()
-	if finding, _ := checkDaemon(t.Context(), path, identity.Principal{}); !strings.HasPrefix(finding.Detail, "does not answer") {
+	if finding, _ := checkSocket(t.Context(), path, identity.Principal{}, checkTimeout); !strings.HasPrefix(finding.Detail, "does not answer") {
 		t.Errorf("with a listener that never accepts: finding is %+v, expected \"does not answer\"", finding)
 	}
 }
@@ -79,7 +79,7 @@ func TestCheckFailsForADaemonWithAnEarlierName(t *testing.T) {
 	loaded := startTestCluster(t).agents[0].config
 	renamed := loaded.Identity.GetPrincipal()
 	renamed.Name += "-2"
-	finding, _ := checkDaemon(t.Context(), loaded.Agent.SocketPath, renamed)
+	finding, _ := checkSocket(t.Context(), loaded.Agent.SocketPath, renamed, checkTimeout)
 	if finding.Severity != SeverityFailed || !strings.HasPrefix(finding.Detail, "runs as") {
 		t.Errorf("finding is %+v, expected a failure that names the daemon's principal", finding)
 	}

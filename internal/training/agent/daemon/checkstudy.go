@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
@@ -29,8 +30,16 @@ func checkStudies(
 ) (findings []Finding) {
 	results := checkInParallel(ctx, records, func(ctx context.Context, record approval.Record) studyFinding {
 		finding, isJoinable := checkStudy(ctx, dialer, ledger, record)
+		switch state := status.StatusesByStudy[record.Study].State; {
+		case !isJoinable:
+		case state == StateStarting:
+			finding.Detail += "; its program is starting"
+		case state == StateFailing || state == StateBlocked:
+			// The cause may quote a record.
+			finding.Severity, finding.Detail = SeverityFailed, finding.Detail+"; the study is "+string(state)+" at this agent"
+			finding.Remedy = "see the cause in 'pomona agent status'"
 		// Without an answer from a daemon of this release, the trainers are unknown.
-		if isJoinable && status.TrainedStudies != nil && !slices.Contains(status.TrainedStudies, record.Study) {
+		case status.TrainedStudies != nil && !slices.Contains(status.TrainedStudies, record.Study):
 			finding.Severity, finding.Detail = SeverityFailed, finding.Detail+"; the study is running, but no program trains it"
 			finding.Remedy = "start the study's training program with this agent's socket, or revoke the study"
 		}
@@ -64,6 +73,9 @@ func checkStudy(
 		detail := "the approval is a copy, which may lack a revocation or used rounds"
 		return Finding{subject, SeverityFailed, detail, "approve the study again, or revoke it"}, false
 	}
+	if record.EndDate.HasPassed(time.Now()) {
+		return newFinding(subject, "its standing approval has expired", nil), false
+	}
 	study, err := waitForAssignment(ctx, ledger, record.Study)
 	if err != nil {
 		return Finding{subject, SeverityFailed, err.Error(), "ask the operator about the study, or revoke it"}, false
@@ -75,7 +87,7 @@ func checkStudy(
 	case client.ComputeSpecHash(study) != record.Hash:
 		return Finding{
 			subject, SeverityFailed, "the ledger's study differs from the approved one",
-			"review it with 'pomona study show', and approve or revoke it",
+			"review it with 'pomona agent review', and approve or revoke it",
 		}, false
 	case state == pomonav1.StudyState_STUDY_STATE_PAUSED:
 		if detail += "; the study is paused"; study.GetStateReason() != "" {

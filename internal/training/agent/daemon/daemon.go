@@ -1,8 +1,11 @@
 // Package daemon is "pomona agent": a hospital's training client, which takes gradients from programs
 // on a local socket. Keys, sampling, noise, masks and approvals stay in this process.
 //
-// Each connection is a session for one study. The session's runner joins an attempt once the program has asked for one, unless the
-// time of that request could reveal a patient's lateness or a sampling coin. The runner then keeps its own schedule.
+// Each connection is a session for one study. The session's participant joins an attempt once the program has asked for one, unless the
+// time of that request could reveal a patient's lateness or a sampling coin. The participant then keeps its own schedule.
+//
+// The daemon also starts work itself. standing.go approves the studies that a standing approval covers. supervisor.go follows each
+// approved study, and with a [runner] has program.go run its bundle in a sandbox, whose socket serves the sessions of programsession.go.
 package daemon
 
 import (
@@ -24,11 +27,12 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
+	"github.com/pomona-consortium/pomona/internal/training/table"
 )
 
 const (
 	maxSessionCount = 2048
-	// shutdownTimeout is how long the runners have to release their holds.
+	// shutdownTimeout is how long the participants have to release their holds.
 	shutdownTimeout = 2 * time.Second
 	// maxSocketPathBytes fits sockaddr_un on Linux and macOS.
 	maxSocketPathBytes = 103
@@ -38,13 +42,17 @@ type daemon struct {
 	agent         *client.Agent
 	ledger        *client.Ledger
 	approvals     *approval.Store
+	tables        *table.Registry
 	tokenEncoding identity.TokenEncoding
 	principal     identity.Principal
-	// goroutines counts the sessions and runners.
+	board         statusBoard
+	// runner is nil without the table [runner].
+	runner *runner
+	// goroutines counts the sessions, the participants and the supervisors.
 	goroutines sync.WaitGroup
 
-	mutex          sync.Mutex // guards runnersByStudy
-	runnersByStudy map[string]*runner
+	mutex               sync.Mutex // guards participantsByStudy
+	participantsByStudy map[string]*participant
 }
 
 // OpenApprovals returns the store of an agent's configuration.
@@ -70,10 +78,12 @@ func Run(ctx context.Context, loaded *config.Config) error {
 		return err
 	}
 	daemon := &daemon{
-		approvals:      approvals,
-		principal:      loaded.Identity.GetPrincipal(),
-		tokenEncoding:  loaded.Identity.GetManifest().TokenEncoding,
-		runnersByStudy: map[string]*runner{},
+		approvals:           approvals,
+		tables:              table.NewRegistry(loaded.Agent.DataDirectory),
+		principal:           loaded.Identity.GetPrincipal(),
+		tokenEncoding:       loaded.Identity.GetManifest().TokenEncoding,
+		participantsByStudy: map[string]*participant{},
+		board:               statusBoard{statusesByStudy: map[string]StudyStatus{}},
 	}
 	if daemon.ledger, err = client.NewLedger(clientConfig); err != nil {
 		return err
@@ -83,7 +93,7 @@ func Run(ctx context.Context, loaded *config.Config) error {
 		return err
 	}
 	defer daemon.agent.Close()
-	// Only Close ends a runner's wait for the lock of a shared account.
+	// Only Close ends a participant's wait for the lock of a shared account.
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, daemon.agent.Close) })()
 
 	// The first lock keeps two daemons from one certificate's approvals, and the second from one socket.
@@ -105,9 +115,19 @@ func Run(ctx context.Context, loaded *config.Config) error {
 	if err != nil {
 		return err
 	}
+	// A caller that connects meanwhile is answered once the sandbox has worked.
+	if loaded.Runner != nil {
+		if daemon.runner, err = startRunner(ctx, loaded); err != nil {
+			if _ = listener.Close(); ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+		defer daemon.runner.close()
+	}
 	daemon.registerMonitoring(ctx)
 	slog.Info("listening", "socket", loaded.Agent.SocketPath)
-	return daemon.serveSessions(ctx, listener)
+	return daemon.serveSessions(ctx, listener, daemon.admitStudies, daemon.superviseStudies)
 }
 
 // checkSocketPath requires a private directory, which protects the socket from the moment that it is
@@ -143,7 +163,8 @@ func listenOnSocket(path string) (net.Listener, error) {
 	return listener, nil
 }
 
-func (daemon *daemon) serveSessions(ctx context.Context, listener net.Listener) error {
+// serveSessions also runs each of loops, until it returns.
+func (daemon *daemon) serveSessions(ctx context.Context, listener net.Listener, loops ...func(context.Context)) error {
 	defer daemon.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -151,6 +172,9 @@ func (daemon *daemon) serveSessions(ctx context.Context, listener net.Listener) 
 		<-ctx.Done()
 		_ = listener.Close()
 	})
+	for _, loop := range loops {
+		daemon.goroutines.Go(func() { loop(ctx) })
+	}
 	sessionSemaphore := semaphore.NewWeighted(getSessionLimit())
 	for sessionSemaphore.Acquire(ctx, 1) == nil {
 		conn, err := acceptConnection(ctx, listener)
@@ -160,7 +184,7 @@ func (daemon *daemon) serveSessions(ctx context.Context, listener net.Listener) 
 		if err == nil {
 			daemon.goroutines.Go(func() {
 				defer sessionSemaphore.Release(1)
-				daemon.serveSession(ctx, conn)
+				daemon.serveSession(ctx, conn, nil)
 			})
 		}
 	}
@@ -173,29 +197,31 @@ type daemonStatus struct {
 	Principal string `json:"principal"`
 	// TrainedStudies has each study for which a connected program has sent "start". It is nil before version 4.
 	TrainedStudies []string `json:"trained_studies"`
+	// StatusesByStudy is nil before version 4.
+	StatusesByStudy map[string]StudyStatus `json:"statuses"`
 }
 
 func (daemon *daemon) getStatus() daemonStatus {
 	daemon.mutex.Lock()
 	defer daemon.mutex.Unlock()
-	status := daemonStatus{Principal: daemon.principal.String(), TrainedStudies: []string{}}
-	for name, runner := range daemon.runnersByStudy {
-		if runner.sessionCtx.Err() == nil {
+	status := daemonStatus{Principal: daemon.principal.String(), TrainedStudies: []string{}, StatusesByStudy: daemon.board.copyStatuses()}
+	for name, participant := range daemon.participantsByStudy {
+		if participant.sessionCtx.Err() == nil {
 			status.TrainedStudies = append(status.TrainedStudies, name)
 		}
 	}
 	return status
 }
 
-// startRunner runs at most one runner for each study. The runner of a closed session may still be
+// startParticipant runs at most one participant for each study. The participant of a closed session may still be
 // finishing an attempt, and is waited for.
-func (daemon *daemon) startRunner(daemonCtx context.Context, next *runner) error {
+func (daemon *daemon) startParticipant(daemonCtx context.Context, next *participant) error {
 	name := next.approved.Study
 	for {
 		daemon.mutex.Lock()
-		previous, found := daemon.runnersByStudy[name]
+		previous, found := daemon.participantsByStudy[name]
 		if !found {
-			daemon.runnersByStudy[name] = next
+			daemon.participantsByStudy[name] = next
 		}
 		daemon.mutex.Unlock()
 		if !found {
@@ -212,10 +238,12 @@ func (daemon *daemon) startRunner(daemonCtx context.Context, next *runner) error
 	}
 	daemon.goroutines.Go(func() {
 		next.logger.Info("session started")
+		next.reportStart()
 		next.result = next.runAttempts(daemonCtx)
 		next.logger.Info("session ended", "reason", next.result)
+		next.reportEnd()
 		daemon.mutex.Lock()
-		delete(daemon.runnersByStudy, name)
+		delete(daemon.participantsByStudy, name)
 		daemon.mutex.Unlock()
 		close(next.stopped)
 	})

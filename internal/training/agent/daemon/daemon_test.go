@@ -56,7 +56,7 @@ func (agent *testAgent) start(t *testing.T) {
 		testutil.RequireNoError(t, <-result)
 	})
 	testutil.WaitUntil(t, "the agent listens", func() bool {
-		finding, _ := checkDaemon(t.Context(), agent.config.Agent.SocketPath, agent.config.Identity.GetPrincipal())
+		finding, _ := checkDaemon(t.Context(), agent.config)
 		return finding.Severity == SeverityOK
 	})
 }
@@ -274,7 +274,12 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 		testTimeout,
 		2*testTimeout,
 	)
-	sessions := cluster.startSessions(t, "train")
+	// All sessions' training times run at once, while this goroutine sends one request for each patient of each session.
+	settings := request{ProtocolVersion: protocolVersion, TrainingSeconds: 2 * trainingSeconds * float64(len(cluster.agents))}
+	var sessions []testSession
+	for _, agent := range cluster.agents {
+		sessions = append(sessions, agent.startSessionWith(t, "train", settings, ""))
+	}
 	gradient := make([]float32, parameterCount)
 	gradient[0] = 1000
 	requestRound(sessions)

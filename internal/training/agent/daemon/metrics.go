@@ -7,10 +7,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
+	"github.com/pomona-consortium/pomona/internal/training/account"
 	"github.com/pomona-consortium/pomona/internal/training/agent"
 )
 
-// No metric of an agent may depend on its secret sample, so none measures a time or a size.
+// No metric of an agent may depend on its secret sample, so none measures the time or the size of training.
 var (
 	uploadCounter = prometheus.NewCounter(
 		prometheus.CounterOpts{Name: "pomona_agent_uploads_total", Help: "Attempts to which this agent uploaded."})
@@ -29,6 +30,6 @@ func countAttemptFailure(err error) {
 }
 
 func (daemon *daemon) registerMonitoring(ctx context.Context) {
-	monitoring.Register(ctx, uploadCounter, missCounter, unconfirmedUploadCounter)
+	monitoring.Register(ctx, uploadCounter, missCounter, unconfirmedUploadCounter, account.LockTimeCounter, account.SyncTimeCounter)
 	monitoring.MarkReady(ctx)
 }

@@ -19,6 +19,9 @@ const resolveRetryDelay = 5 * time.Second
 var errLateUnknownToken = errors.New(
 	"a token whose shard was down is not enrolled by the caller's hospital: open the study again to get its position")
 
+// tokenResolver is [client.Ledger.ResolveAvailableTokens].
+type tokenResolver func(context.Context, []client.Token) (map[client.Token]client.PatientIndex, error)
+
 // placeholderTable lets a session start while a shard is down. The program gets a placeholder instead of the index of each of
 // that shard's tokens, and keeps it for the whole session. It is safe for concurrent use.
 type placeholderTable struct {
@@ -64,9 +67,7 @@ func (table *placeholderTable) assignValues(tokens []client.Token, resolved map[
 }
 
 // resolveRemaining calls resolveTokens until every placeholder has an index or ctx ends. assignValues must not follow it.
-func (table *placeholderTable) resolveRemaining(
-	ctx context.Context, resolveTokens func(context.Context, []client.Token) (map[client.Token]client.PatientIndex, error),
-) error {
+func (table *placeholderTable) resolveRemaining(ctx context.Context, resolveTokens tokenResolver) error {
 	for tokens := table.recordIndexes(nil); len(tokens) > 0 && transport.Sleep(ctx, resolveRetryDelay) == nil; {
 		resolved, err := resolveTokens(ctx, tokens)
 		if apierror.GetReason(err) == apierror.UnknownPatient {

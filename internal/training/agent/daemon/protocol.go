@@ -54,14 +54,14 @@ type response struct {
 }
 
 // readRequest allocates only as much memory as the caller has sent.
-func readRequest(reader io.Reader) (*request, error) {
+func readRequest(reader io.Reader, payloadLimit uint32) (*request, error) {
 	var lengths struct{ Header, Payload uint32 }
 	if err := binary.Read(reader, binary.LittleEndian, &lengths); err != nil {
 		return nil, err
 	}
-	if lengths.Header > maxRequestHeaderBytes || lengths.Payload > maxPayloadBytes {
+	if lengths.Header > maxRequestHeaderBytes || lengths.Payload > payloadLimit {
 		return nil, fmt.Errorf("request has a header of %d bytes and a payload of %d, expected at most %d and %d",
-			lengths.Header, lengths.Payload, maxRequestHeaderBytes, maxPayloadBytes)
+			lengths.Header, lengths.Payload, maxRequestHeaderBytes, payloadLimit)
 	}
 	var frame bytes.Buffer
 	if _, err := io.CopyN(&frame, reader, int64(lengths.Header)+int64(lengths.Payload)); err != nil {
@@ -87,7 +87,7 @@ func (parsed *request) checkFields(header []byte) error {
 	if name, isRequired := requiredFields[parsed.Operation]; isRequired && fields[name] == nil {
 		return fmt.Errorf("operation %q requires the field %s", parsed.Operation, name)
 	}
-	if len(parsed.payload) > 0 && slices.Contains([]string{"open", "next", "finish"}, parsed.Operation) {
+	if len(parsed.payload) > 0 && slices.Contains([]string{"open", "read_table", "next", "finish"}, parsed.Operation) {
 		return fmt.Errorf("operation %q has a payload of %d bytes, expected none", parsed.Operation, len(parsed.payload))
 	}
 	return nil

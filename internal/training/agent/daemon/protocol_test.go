@@ -24,7 +24,7 @@ func TestRequestWithUnknownOrMissingFieldIsRefused(t *testing.T) {
 	} {
 		var frame bytes.Buffer
 		testutil.RequireNoError(t, writeFrame(&frame, json.RawMessage(testCase.header), []byte(testCase.payload)))
-		_, err := new(session).handleRequest(testutil.Must(readRequest(&frame)))
+		_, err := new(session).handleRequest(testutil.Must(readRequest(&frame, maxPayloadBytes)))
 		if err == nil || !strings.Contains(err.Error(), testCase.expectedMessage) {
 			t.Errorf("%s: error is %v, expected %q", testCase.header, err, testCase.expectedMessage)
 		}
@@ -70,13 +70,13 @@ func FuzzReadRequest(f *testing.F) {
 	f.Add(frame.Bytes())
 	f.Add([]byte{2, 0, 0, 0, 0, 0, 0, 0x40, '{', '}'})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, err := readRequest(bytes.NewReader(data))
+		parsed, err := readRequest(bytes.NewReader(data), maxPayloadBytes)
 		if err != nil {
 			return
 		}
 		var frame bytes.Buffer
 		testutil.RequireNoError(t, writeFrame(&frame, parsed, parsed.payload))
-		again, err := readRequest(&frame)
+		again, err := readRequest(&frame, maxPayloadBytes)
 		// Escaping can lengthen a header beyond the limit.
 		if err == nil &&
 			(again.Operation != parsed.Operation || again.Patient != parsed.Patient || !bytes.Equal(again.payload, parsed.payload)) {

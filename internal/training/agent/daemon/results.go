@@ -56,10 +56,15 @@ func (session *session) addToUpdate(request *request) error {
 // decodePatients returns the ledger's index for each of the program's values.
 func (session *session) decodePatients(payload []byte) ([]client.PatientIndex, error) {
 	patients, err := decodeValues[client.PatientIndex](payload)
-	for position, value := range patients {
-		patients[position] = session.placeholders.convertToIndex(value)
+	return session.convertToIndexes(patients), err
+}
+
+// convertToIndexes modifies and returns values.
+func (session *session) convertToIndexes(values []client.PatientIndex) []client.PatientIndex {
+	for position, value := range values {
+		values[position] = session.placeholders.convertToIndex(value)
 	}
-	return patients, err
+	return values
 }
 
 func (session *session) addClippedSum(request *request) error {
@@ -71,15 +76,20 @@ func (session *session) addClippedSum(request *request) error {
 		}
 		return update.AddClippedSum(sum, request.PatientCount)
 	}
-	if maxCount := len(request.payload) / 4; request.PatientCount < 0 || request.PatientCount > maxCount {
-		return fmt.Errorf("patient_count is %d, expected 0 to %d for this payload", request.PatientCount, maxCount)
-	}
-	patients, patientErr := session.decodePatients(request.payload[:4*request.PatientCount])
-	sum, sumErr := decodeValues[float64](request.payload[4*request.PatientCount:])
-	if err := cmp.Or(patientErr, sumErr); err != nil {
+	values, sum, err := decodeClippedSum(request)
+	if err != nil {
 		return err
 	}
-	return update.AddClippedBatch(patients, sum)
+	return update.AddClippedBatch(session.convertToIndexes(values), sum)
+}
+
+func decodeClippedSum(request *request) (patients []client.PatientIndex, sum []float64, err error) {
+	if maxCount := len(request.payload) / 4; request.PatientCount < 0 || request.PatientCount > maxCount {
+		return nil, nil, fmt.Errorf("patient_count is %d, expected 0 to %d for this payload", request.PatientCount, maxCount)
+	}
+	patients, patientErr := decodeValues[client.PatientIndex](request.payload[:4*request.PatientCount])
+	sum, sumErr := decodeValues[float64](request.payload[4*request.PatientCount:])
+	return patients, sum, cmp.Or(patientErr, sumErr)
 }
 
 type evaluatedPatient struct {

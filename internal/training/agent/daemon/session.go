@@ -31,16 +31,24 @@ type session struct {
 	// ctx ends with the connection, and daemonCtx with the process.
 	ctx, daemonCtx context.Context
 	placeholders   *placeholderTable
+	// program is nil for a hospital's own program. cohortValues has the program's value for each patient of its table.
+	program      *program
+	cohortValues []client.PatientIndex
 
-	// study is set by "open", runner by "start", and offer from "next" until "finish".
+	// study is set by "open", participant by "start", and offer from "next" until "finish".
 	protocolVersion int
 	approved        approval.Record
 	study           *client.Study
-	runner          *runner
+	participant     *participant
 	offer           *offer
 }
 
-func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
+// serveSession takes a nil program for a connection to the agent's own socket.
+func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn, program *program) {
+	payloadLimit := uint32(maxPayloadBytes)
+	if program != nil {
+		payloadLimit = program.maxPayloadBytes
+	}
 	ctx, cancel := context.WithCancel(daemonCtx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -53,7 +61,7 @@ func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
 	results := make(chan readResult)
 	daemon.goroutines.Go(func() {
 		for {
-			request, err := readRequest(conn)
+			request, err := readRequest(conn, payloadLimit)
 			if _, isNetworkError := errors.AsType[*net.OpError](
 				err,
 			); isNetworkError || errors.Is(err, io.EOF) ||
@@ -69,7 +77,7 @@ func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
 		}
 	})
 
-	session := &session{daemon: daemon, ctx: ctx, daemonCtx: daemonCtx, placeholders: newPlaceholderTable()}
+	session := &session{daemon: daemon, ctx: ctx, daemonCtx: daemonCtx, placeholders: newPlaceholderTable(), program: program}
 	defer func() {
 		if session.study != nil {
 			session.study.Close()
@@ -90,7 +98,7 @@ func (daemon *daemon) serveSession(daemonCtx context.Context, conn net.Conn) {
 			reply = newErrorResponse(err)
 		}
 		// At shutdown the program gets a closed connection, after which it reconnects, and not an error. The cancellation of
-		// daemonCtx can stop the runner before it reaches ctx.
+		// daemonCtx can stop the participant before it reaches ctx.
 		if daemonCtx.Err() != nil || ctx.Err() != nil || writeFrame(conn, reply.header, reply.payload) != nil || read.err != nil {
 			return
 		}
@@ -111,7 +119,10 @@ func newErrorResponse(err error) response {
 }
 
 func (session *session) handleRequest(request *request) (response, error) {
-	isIdle := session.study != nil && session.runner == nil
+	if session.program != nil && request.fieldErr == nil {
+		request.fieldErr = session.program.checkRequest(request)
+	}
+	isIdle := session.study != nil && session.participant == nil
 	switch operation := request.Operation; {
 	case request.fieldErr != nil:
 		return response{}, request.fieldErr
@@ -119,11 +130,15 @@ func (session *session) handleRequest(request *request) (response, error) {
 		return response{header: session.daemon.getStatus()}, nil
 	case operation == "open" && session.study == nil:
 		return session.openStudy(request)
+	case operation == "read_table" && session.program != nil:
+		return session.program.readTable()
+	case operation == "resolve" && isIdle && session.program != nil:
+		return session.resolveKeys(request)
 	case operation == "resolve" && isIdle:
 		return session.resolveTokens(request)
 	case operation == "start" && isIdle:
 		return response{}, session.startTraining(request)
-	case operation == "next" && session.runner != nil:
+	case operation == "next" && session.participant != nil:
 		return session.waitForOffer(request.ReportMisses)
 	case operation == "finish" && session.offer != nil:
 		reply := session.describeOffer()
@@ -147,15 +162,14 @@ func (session *session) handleRequest(request *request) (response, error) {
 
 func (session *session) openStudy(request *request) (response, error) {
 	if request.ProtocolVersion < minProtocolVersion || request.ProtocolVersion > protocolVersion {
-		return response{}, fmt.Errorf(
-			"protocol_version is %d, expected %d: install the package and the agent from the same release",
-			request.ProtocolVersion,
-			protocolVersion,
-		)
+		return response{}, newProtocolVersionError(request.ProtocolVersion)
 	}
 	approved, err := session.daemon.approvals.FindApproval(request.Study)
 	if err != nil {
 		return response{}, err
+	}
+	if session.program != nil && approved.Hash != session.program.approved.Hash {
+		return response{}, fmt.Errorf("study %q with hash %x is %w", approved.Study, session.program.approved.Hash, approval.ErrNotApproved)
 	}
 	ctx, cancel := context.WithTimeout(session.ctx, ledgerclient.DefaultTimeout)
 	defer cancel()
@@ -163,15 +177,38 @@ func (session *session) openStudy(request *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	if len(study.GetSpec().GetStatistics()) > 0 {
+		study.Close()
+		return response{}, agent.ErrStatisticsStudy
+	}
+	if session.program == nil && session.daemon.isRunByRunner(study.GetSpec()) {
+		study.Close()
+		return response{}, fmt.Errorf("study %q has a bundle, which this agent's runner starts: see 'pomona agent status'", approved.Study)
+	}
 	session.protocolVersion, session.approved, session.study = request.ProtocolVersion, approved, study
 
-	spec, shapes := study.GetSpec(), [][2]any{}
+	spec := study.GetSpec()
+	header := describeSpec(spec)
+	header["hash"] = approved.Hash
+	shortest, longest := study.GetTrainingWindow()
+	header["min_training_seconds"], header["max_training_seconds"] = shortest.Seconds(), longest.Seconds()
+	if session.protocolVersion == 1 {
+		convertToFirstDescription(header, spec)
+	}
+	return response{header: header}, nil
+}
+
+func newProtocolVersionError(version int) error {
+	return fmt.Errorf("protocol_version is %d, expected %d: install the package and the agent from the same release", version, protocolVersion)
+}
+
+// describeSpec returns the fields of the answer to "open" that depend only on spec.
+func describeSpec(spec *pomonav1.StudySpec) map[string]any {
+	shapes := [][2]any{}
 	for _, tensor := range spec.GetTensors() {
 		shapes = append(shapes, [2]any{tensor.GetName(), append([]uint64{}, tensor.GetShape()...)})
 	}
-	header := map[string]any{"hash": approved.Hash, "round_count": spec.GetRoundCount(), "clip_norm": spec.GetClipNorm(), "tensors": shapes}
-	shortest, longest := study.GetTrainingWindow()
-	header["min_training_seconds"], header["max_training_seconds"] = shortest.Seconds(), longest.Seconds()
+	header := map[string]any{"round_count": spec.GetRoundCount(), "clip_norm": spec.GetClipNorm(), "tensors": shapes}
 	header["sampling_rate"] = spec.GetSamplingRate()
 	if settings := spec.GetEvaluation(); settings != nil {
 		header["evaluation_task"] = evaluation.FormatTask(settings.GetTask())
@@ -181,10 +218,7 @@ func (session *session) openStudy(request *request) (response, error) {
 		}
 		header["evaluation_groups"] = groups
 	}
-	if session.protocolVersion == 1 {
-		convertToFirstDescription(header, spec)
-	}
-	return response{header: header}, nil
+	return header
 }
 
 // convertToFirstDescription makes header the answer to "open" of an agent of version 3. That release's package compares the whole
@@ -207,41 +241,57 @@ func (session *session) resolveTokens(request *request) (response, error) {
 		}
 		tokens = append(tokens, token)
 	}
+	values, err := session.assignValues(tokens)
+	return response{payload: appendValues(nil, values)}, err
+}
+
+// assignValues returns a patient index or a placeholder for each of tokens.
+func (session *session) assignValues(tokens []client.Token) ([]client.PatientIndex, error) {
 	resolved, err := session.daemon.ledger.ResolveAvailableTokens(session.ctx, tokens)
 	if apierror.GetReason(err) == apierror.UnknownPatient {
-		return response{}, fmt.Errorf("%s: enroll it with 'pomona patients import'", apierror.GetDetail(err).GetMessage())
+		return nil, fmt.Errorf("%s: enroll it with 'pomona patients import'", apierror.GetDetail(err).GetMessage())
 	}
 	if err != nil {
-		return response{}, err
+		return nil, err
 	}
 	if slices.ContainsFunc(tokens, func(token client.Token) bool { _, found := resolved[token]; return !found }) {
 		slog.Warn("leaving out the patients of an unavailable shard until it answers", "study", session.approved.Study)
 	}
-	return response{payload: appendValues(nil, session.placeholders.assignValues(tokens, resolved))}, nil
+	return session.placeholders.assignValues(tokens, resolved), nil
+}
+
+// decodeStartedPatients returns the patients of "start", of whom the first patient_count train.
+func decodeStartedPatients(request *request) ([]client.PatientIndex, error) {
+	patients, err := decodeValues[client.PatientIndex](request.payload)
+	if err == nil && (request.PatientCount < 0 || request.PatientCount > len(patients)) {
+		return nil, fmt.Errorf("patient_count is %d, expected 0 to %d", request.PatientCount, len(patients))
+	}
+	return patients, err
 }
 
 func (session *session) startTraining(request *request) error {
-	patients, err := decodeValues[client.PatientIndex](request.payload)
+	patients, err := decodeStartedPatients(request)
 	if err != nil {
 		return err
-	}
-	if request.PatientCount < 0 || request.PatientCount > len(patients) {
-		return fmt.Errorf("patient_count is %d, expected 0 to %d", request.PatientCount, len(patients))
 	}
 	if err := session.setTiming(request); err != nil {
 		return err
 	}
-	started := &runner{
+	if session.program != nil {
+		session.assignCohortValues()
+	}
+	started := &participant{
+		board: &session.daemon.board, program: session.program, cohortValues: session.cohortValues,
 		approvals: session.daemon.approvals, approved: session.approved, study: session.study, ledger: session.daemon.ledger,
 		trainingPatients: patients[:request.PatientCount], evaluationPatients: patients[request.PatientCount:],
 		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx, placeholders: session.placeholders,
 		protocolVersion: session.protocolVersion,
 		requests:        make(chan struct{}), offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
 	}
-	if err := session.daemon.startRunner(session.daemonCtx, started); err != nil {
+	if err := session.daemon.startParticipant(session.daemonCtx, started); err != nil {
 		return err
 	}
-	session.runner = started
+	session.participant = started
 	return nil
 }
 
@@ -251,7 +301,7 @@ func (session *session) setTiming(request *request) error {
 	}
 	// The upper bound keeps the conversion from overflowing, and exceeds every upload_timeout.
 	trainingTime := time.Duration(min(request.TrainingSeconds, 1e9) * float64(time.Second))
-	timing := client.Timing{TrainingTime: trainingTime, SkipUnsampled: request.SkipUnsampled}
+	timing := client.Timing{TrainingTime: session.selectTrainingTime(trainingTime), SkipUnsampled: request.SkipUnsampled}
 	if session.protocolVersion == 1 {
 		// Its training_seconds is a measurement without a margin. A late sampled round is charged, and so gets the whole window.
 		timing = client.Timing{SkipUnsampled: true}
@@ -268,28 +318,28 @@ func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 	session.answerOffer(errRoundAbandoned)
 	var misses <-chan error
 	if reportsMisses {
-		misses = session.runner.misses
+		misses = session.participant.misses
 	}
 	for session.offer == nil {
 		select {
-		case session.runner.requests <- struct{}{}:
+		case session.participant.requests <- struct{}{}:
 		case err := <-misses:
 			return response{header: map[string]string{"missed": err.Error()}}, nil
-		case session.offer = <-session.runner.offers:
+		case session.offer = <-session.participant.offers:
 			if session.offer.isExpired() {
 				session.answerOffer(context.DeadlineExceeded)
 			}
 		case <-session.ctx.Done():
 			return response{}, session.ctx.Err()
-		case <-session.runner.stopped:
-			return describeEnd(session.runner.result)
+		case <-session.participant.stopped:
+			return describeEnd(session.participant.result)
 		}
 	}
 	offer := session.offer
-	id, patients := offer.update.GetAttemptID(), offer.update.GetPatients()
+	id, patients := offer.update.GetAttemptID(), offer.patients
 	payload := appendValues(appendValues(nil, offer.model.GetWeights()), session.placeholders.convertToValues(patients))
 	if session.protocolVersion > 1 {
-		payload = appendValues(payload, offer.update.GetSamplingCoins())
+		payload = appendValues(payload, offer.coins)
 	}
 	marginTime, deadline := offer.update.GetDeadlines()
 	header := map[string]any{
@@ -300,10 +350,14 @@ func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 		"margin_seconds_left": time.Until(marginTime).Seconds(),
 		"seconds_left":        time.Until(deadline).Seconds(),
 	}
+	if session.program != nil {
+		// The program then keeps no working memory between rounds, so that only those with cores have any.
+		header["has_shared_cores"] = true
+	}
 	return response{header: header, payload: payload}, nil
 }
 
-// describeEnd answers "next" with the reason for which the runner stopped.
+// describeEnd answers "next" with the reason for which the participant stopped.
 func describeEnd(err error) (response, error) {
 	switch {
 	case errors.Is(err, client.ErrStudyEnded):

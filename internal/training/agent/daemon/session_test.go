@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -21,8 +22,11 @@ func TestSessionSendsNoErrorDuringShutdown(t *testing.T) {
 	stopping := &daemon{}
 	defer stopping.goroutines.Wait()
 	defer programConn.Close()
-	stopping.goroutines.Go(func() { stopping.serveSession(partlyCanceledContext{t.Context()}, daemonConn) })
-	testutil.RequireNoError(t, writeFrame(programConn, request{Operation: "next"}, nil))
+	stopping.goroutines.Go(func() { stopping.serveSession(partlyCanceledContext{t.Context()}, daemonConn, nil) })
+	// A pipe would block the separate write of the empty payload, and then fail it.
+	var frame bytes.Buffer
+	testutil.RequireNoError(t, writeFrame(&frame, request{Operation: "next"}, nil))
+	testutil.Must(programConn.Write(frame.Bytes()))
 	if byteCount, err := programConn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("Read returned %d bytes and %v, expected a closed connection", byteCount, err)
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -33,23 +34,31 @@ func isSameCharge(a, b history.Outcome) bool {
 	return a.IsCharged() == b.IsCharged() && (!a.IsCharged() || a.ChargedCount == b.ChargedCount && slices.Equal(a.CostUnits, b.CostUnits))
 }
 
-// measureOrphanTime returns how long after its owner stopped a reservation was seen to have ended, or
-// after a group that was down meanwhile had recovered. It also reports whether that is a violation,
-// which is unknown if every poll failed from before the limit on.
-func (checker *checker) measureOrphanTime(stopTime, decisionTime, pollFailureTime time.Duration) (time.Duration, bool) {
-	start := stopTime
-	for index, fault := range checker.history.Faults {
-		if checker.workload.Faults[index].Target.IsWholeGroup() && fault.IsActiveDuring(stopTime, decisionTime) {
-			start = max(start, fault.End)
+// measureOrphanTime judges a reservation that must end within maxOrphanTime of startTime. The limit starts again when a
+// group recovers that was down before it had passed.
+//
+// The reservation ended after undecidedTime and before decisionTime, either of which may be zero. If the limit is between
+// the two, the case is unchecked. orphanTime is then, as for a violation, the time that the replies prove.
+func (checker *checker) measureOrphanTime(startTime, undecidedTime, decisionTime time.Duration) (orphanTime time.Duration, isViolation bool) {
+	endTime := cmp.Or(decisionTime, math.MaxInt64)
+	for previousTime := time.Duration(math.MinInt64); previousTime != startTime; {
+		previousTime = startTime
+		for index, fault := range checker.history.Faults {
+			if checker.workload.Faults[index].Target.IsWholeGroup() && fault.IsActiveDuring(startTime, min(endTime, startTime+maxOrphanTime)) {
+				startTime = max(startTime, fault.End)
+			}
 		}
 	}
-	isLate := decisionTime-start > maxOrphanTime
-	hasEvidence := checker.countCase(RuleReservationEnd,
-		!isLate || pollFailureTime == 0 || pollFailureTime-start > maxOrphanTime)
+	orphanTime, isViolation = undecidedTime-startTime, undecidedTime > startTime+maxOrphanTime
+	isInTime := !isViolation && endTime <= startTime+maxOrphanTime
+	if isInTime {
+		orphanTime = endTime - startTime
+	}
+	checker.countCase(RuleReservationEnd, isInTime || isViolation)
 	checker.mutex.Lock()
 	defer checker.mutex.Unlock()
-	checker.result.MaxOrphanTime = max(checker.result.MaxOrphanTime, decisionTime-start)
-	return decisionTime - start, isLate && hasEvidence
+	checker.result.MaxOrphanTime = max(checker.result.MaxOrphanTime, orphanTime)
+	return orphanTime, isViolation
 }
 
 func (checker *checker) checkTransactions() {
@@ -57,21 +66,17 @@ func (checker *checker) checkTransactions() {
 	for index := range checker.history.Transactions {
 		transaction := &checker.history.Transactions[index]
 		decision := transaction.Decision
-		switch {
-		case transaction.DecisionTime == 0 && transaction.PollFailureTime != 0:
-			checker.countCase(RuleReservationEnd, false)
-			continue
-		case transaction.DecisionTime == 0:
-			checker.addViolation(CheckReservation, "transaction %d never ended", index)
-			continue
-		case transaction.ReserveTime != 0 && !decision.IsDecided():
-			checker.addViolation(CheckAllowance, "transaction %d was reserved, and then unknown to the ledger", index)
-		}
-		orphanTime, isViolation := checker.measureOrphanTime(
-			transaction.FinishTime, transaction.DecisionTime, transaction.PollFailureTime)
-		if isViolation {
-			checker.addViolation(CheckReservation, "transaction %d ended %v after its owner stopped, expected at most %v",
+		// If the owner had no reply, a delayed or replayed request may have opened the transaction after FinishTime.
+		startTime := cmp.Or(transaction.ReserveTime, max(transaction.FinishTime, transaction.OpenTime))
+		if orphanTime, isViolation := checker.measureOrphanTime(startTime, transaction.UndecidedTime, transaction.DecisionTime); isViolation {
+			checker.addViolation(CheckReservation, "transaction %d was undecided %v after its reservation, expected at most %v",
 				index, orphanTime, maxOrphanTime)
+		}
+		if transaction.DecisionTime == 0 {
+			continue
+		}
+		if transaction.ReserveTime != 0 && !decision.IsDecided() {
+			checker.addViolation(CheckAllowance, "transaction %d was reserved, and then unknown to the ledger", index)
 		}
 		if replay := transaction.Replay; replay != nil && (replay.IsDecided() || decision.IsCharged()) && !isSameCharge(*replay, decision) {
 			checker.addViolation(CheckCharge, "transaction %d has outcome %+v, but its replay returned %+v", index, decision, *replay)
@@ -120,10 +125,6 @@ func (checker modelChecker) checkAttempts() {
 }
 
 func (checker modelChecker) checkReservationEnd(attempt *history.Attempt) {
-	if checker.record.IsFinalStateUnread && !attempt.Decision.IsDecided() {
-		checker.countCase(RuleReservationEnd, false)
-		return
-	}
 	if !checker.record.IsFinalStateUnread && !attempt.Final.IsDecided() {
 		checker.addAttemptViolation(CheckReservation, attempt.ID, "the final state is %v", attempt.Final.State)
 		return
@@ -137,9 +138,9 @@ func (checker modelChecker) checkReservationEnd(attempt *history.Attempt) {
 			stopTime = fault.Onset
 		}
 	}
-	orphanTime, isViolation := checker.measureOrphanTime(stopTime, attempt.DecisionTime, attempt.PollFailureTime)
+	orphanTime, isViolation := checker.measureOrphanTime(stopTime, attempt.UndecidedTime, attempt.DecisionTime)
 	if isViolation {
-		checker.addAttemptViolation(CheckReservation, attempt.ID, "the reservation ended %v after its owner stopped, expected at most %v",
+		checker.addAttemptViolation(CheckReservation, attempt.ID, "the reservation was undecided %v after its owner stopped, expected at most %v",
 			orphanTime, maxOrphanTime)
 	}
 }

@@ -37,14 +37,19 @@ func (f fixture) addFault(target workload.TargetKind, onset, end time.Duration) 
 	f.Faults = append(f.Faults, history.Fault{HasFired: true, Onset: onset, End: end})
 }
 
-// addExpiredAttempt appends an attempt that opened at 30 s.
+// addExpiredAttempt appends an attempt that opened at 30 s, and was seen to end at exactly decisionTime.
 func (f fixture) addExpiredAttempt(decisionTime time.Duration) *history.Attempt {
 	expired := history.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED}
 	f.model.Attempts = append(f.model.Attempts, history.Attempt{
-		ID: history.AttemptID{Round: 4, Attempt: 1}, RoundIndex: -1, OpenTime: 30 * time.Second, DecisionTime: decisionTime,
+		ID: history.AttemptID{Round: 4, Attempt: 1}, RoundIndex: -1, OpenTime: 30 * time.Second, UndecidedTime: decisionTime, DecisionTime: decisionTime,
 		Decision: expired, Final: expired, Contributed: roaring.New(), Unused: roaring.New(),
 	})
 	return &f.model.Attempts[len(f.model.Attempts)-1]
+}
+
+// eraseOutcome makes the transaction one whose commit was applied, and whose outcome no poll could read.
+func (f fixture) eraseOutcome() {
+	f.transaction.DecisionTime, f.transaction.Decision = 0, history.Outcome{}
 }
 
 func (f fixture) scaleCost(factor float64) {
@@ -72,6 +77,12 @@ func TestCorrectHistoriesHaveNoViolation(t *testing.T) {
 			f.read.BeginTime = f.transaction.DecisionTime
 			f.read.RemainingUnits += f.transaction.Decision.CostUnits[1]
 			f.read.CommittedUnits -= f.transaction.Decision.CostUnits[1]
+		},
+		"commit whose outcome is unread": fixture.eraseOutcome,
+		"lost commit whose outcome is unread": func(f fixture) {
+			f.Transactions = append(f.Transactions, *f.transaction)
+			f.transaction = &f.Transactions[len(f.Transactions)-1]
+			f.eraseOutcome()
 		},
 		"reservation that ends at the limit": func(f fixture) { f.addExpiredAttempt(96 * time.Second) },
 		"reservation that outlasts its group's outage": func(f fixture) {
@@ -146,18 +157,34 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 			f.transaction.Replay = &history.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_RESERVED}
 		}},
 		{checker.CheckCharge, "prior spend plus all charges", func(f fixture) { f.Reads[2].CommittedUnits++ }},
+		// An unread outcome excuses one charge of its own cost, and only if the commit was sent.
+		{checker.CheckCharge, "prior spend plus all charges", func(f fixture) {
+			f.Reads[2].CommittedUnits += f.transaction.Decision.CostUnits[1]
+			f.eraseOutcome()
+		}},
+		{checker.CheckReservation, "has no cause", func(f fixture) {
+			f.Final.RemainingUnits[f.transaction.Admitted[0]] -= f.transaction.Decision.CostUnits[1]
+			f.eraseOutcome()
+		}},
+		{checker.CheckReservation, "has no cause", func(f fixture) { f.eraseOutcome(); f.transaction.IsCommitSent = false }},
 
 		{checker.CheckReservation, "remain at the end", func(f fixture) { f.Final.HoldCount = 1 }},
 		{checker.CheckReservation, "has no cause", func(f fixture) { f.Final.RemainingUnits[f.attempt.Unused.Minimum()]-- }},
-		{checker.CheckReservation, "transaction 1 ended", func(f fixture) {
-			f.transaction.PollFailureTime = f.transaction.FinishTime + 61*time.Second
+		{checker.CheckReservation, "transaction 1 was undecided 1m1s", func(f fixture) {
+			f.transaction.UndecidedTime = f.transaction.ReserveTime + 61*time.Second
 			f.transaction.DecisionTime += 70 * time.Second
 		}},
-		{checker.CheckReservation, "never ended", func(f fixture) { f.transaction.DecisionTime = 0 }},
-		{checker.CheckReservation, "transaction 1 ended", func(f fixture) { f.transaction.DecisionTime += 61 * time.Second }},
+		{checker.CheckReservation, "transaction 1 was undecided 1m1s", func(f fixture) {
+			f.eraseOutcome()
+			f.transaction.UndecidedTime = f.transaction.ReserveTime + 61*time.Second
+		}},
+		{checker.CheckReservation, "the reservation was undecided 1m1s after", func(f fixture) {
+			attempt := f.addExpiredAttempt(97 * time.Second)
+			f.model.IsFinalStateUnread, attempt.DecisionTime, attempt.Decision = true, 0, history.Outcome{}
+		}},
 		{checker.CheckReservation, "the final state is", func(f fixture) { f.addExpiredAttempt(0).Final.State = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED }},
-		{checker.CheckReservation, "the reservation ended 1m1s after", func(f fixture) { f.addExpiredAttempt(97 * time.Second) }},
-		{checker.CheckReservation, "the reservation ended 1m1s after", func(f fixture) {
+		{checker.CheckReservation, "the reservation was undecided 1m1s after", func(f fixture) { f.addExpiredAttempt(97 * time.Second) }},
+		{checker.CheckReservation, "the reservation was undecided 1m1s after", func(f fixture) {
 			f.addExpiredAttempt(92 * time.Second)
 			f.addFault(workload.TargetAggregator, 31*time.Second, 100*time.Second)
 		}},
@@ -195,6 +222,56 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 				return violation.Check == testCase.expectedCheck && strings.Contains(violation.Message, testCase.expectedText)
 			}) {
 				t.Errorf("violations %v, expected one of check %d with %q", violations, testCase.expectedCheck, testCase.expectedText)
+			}
+		})
+	}
+}
+
+func TestReservationEndIsJudgedByItsEvidence(t *testing.T) {
+	const second = time.Second
+	type verdict struct {
+		violationCount, uncheckedCount int
+		orphanTime                     time.Duration
+	}
+	for name, testCase := range map[string]struct {
+		transaction history.Transaction
+		// outages has the onset and end of each outage of a decision group.
+		outages  [][2]time.Duration
+		expected verdict
+	}{
+		"decided at the limit":      {history.Transaction{DecisionTime: 160 * second}, nil, verdict{0, 0, 60 * second}},
+		"undecided at the limit":    {history.Transaction{UndecidedTime: 160 * second, DecisionTime: 161 * second}, nil, verdict{0, 1, 60 * second}},
+		"undecided after the limit": {history.Transaction{UndecidedTime: 160*second + 1, DecisionTime: 700 * second}, nil, verdict{1, 0, 60*second + 1}},
+		"first polled after 623 s":  {history.Transaction{UndecidedTime: 120 * second, DecisionTime: 723 * second}, nil, verdict{0, 1, 20 * second}},
+		"never seen to end":         {history.Transaction{UndecidedTime: 120 * second}, nil, verdict{0, 1, 20 * second}},
+		"opened by a late replay": {
+			history.Transaction{OpenTime: 150 * second, UndecidedTime: 179 * second, DecisionTime: 180 * second}, nil, verdict{0, 0, 30 * second},
+		},
+		"reserved before the stated opening": {
+			history.Transaction{ReserveTime: 99 * second, OpenTime: 150 * second, UndecidedTime: 160 * second}, nil, verdict{1, 0, 61 * second},
+		},
+		"two outages before the limit": {
+			history.Transaction{UndecidedTime: 299 * second, DecisionTime: 300 * second},
+			[][2]time.Duration{{250 * second, 270 * second}, {150 * second, 200 * second}},
+			verdict{0, 0, 30 * second},
+		},
+		"an outage after the limit": {
+			history.Transaction{UndecidedTime: 199 * second, DecisionTime: 200 * second},
+			[][2]time.Duration{{170 * second, 190 * second}},
+			verdict{1, 0, 99 * second},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			testCase.transaction.FinishTime = 100 * second
+			f.Transactions = append(f.Transactions, testCase.transaction)
+			for _, outage := range testCase.outages {
+				f.addFault(workload.TargetDecisionGroup, outage[0], outage[1])
+			}
+			result := checker.Check(f.workload, f.History)
+			actual := verdict{result.ViolationCount, result.Coverage[checker.RuleReservationEnd].UncheckedCount, result.MaxOrphanTime}
+			if actual != testCase.expected {
+				t.Errorf("the verdict is %+v with violations %v, expected %+v", actual, result.Violations, testCase.expected)
 			}
 		})
 	}

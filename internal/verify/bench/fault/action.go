@@ -44,9 +44,9 @@ func (injector *Injector) beginAction(injection *injection, target target) (endA
 		return injector.beginFlapping(proxy.Rule{IsHeld: true, Matches: isCrossing})
 	case workload.ActionSlow:
 		if injection.Target.Kind == workload.TargetLink {
-			return injector.proxy.AddRule(proxy.Rule{Delay: slowDelay, Matches: isCrossing})
+			return injector.proxy.AddRule(proxy.Rule{Delay: SlowDelay, Matches: isCrossing})
 		}
-		removeDelay := injector.proxy.AddRule(proxy.Rule{Delay: slowDelay, Matches: isSentByTarget})
+		removeDelay := injector.proxy.AddRule(proxy.Rule{Delay: SlowDelay, Matches: isSentByTarget})
 		applyToNodes((*node).beginSlowSync)
 		return func() {
 			applyToNodes((*node).endSlowSync)
@@ -75,15 +75,15 @@ func (injector *Injector) beginAction(injection *injection, target target) (endA
 	}
 }
 
-// beginFlapping applies rule at once, and then in every second flapInterval.
+// beginFlapping applies rule at once, and then in every second FlapInterval.
 func (injector *Injector) beginFlapping(rule proxy.Rule) (endAction func()) {
 	ctx, cancel := context.WithCancel(injector.ctx)
 	removeRule := injector.proxy.AddRule(rule)
 	var flapping sync.WaitGroup
 	flapping.Go(func() {
 		for {
-			_ = transport.Sleep(ctx, flapInterval) // The next Sleep returns the same error.
-			if removeRule(); transport.Sleep(ctx, flapInterval) != nil {
+			_ = transport.Sleep(ctx, FlapInterval) // The next Sleep returns the same error.
+			if removeRule(); transport.Sleep(ctx, FlapInterval) != nil {
 				return
 			}
 			removeRule = injector.proxy.AddRule(rule)
@@ -115,11 +115,13 @@ func (injector *Injector) copyDisks(injection *injection) error {
 	return nil
 }
 
-// replaceDisk gives a killed node the data directory that the action calls for.
+// replaceDisk gives a killed node the data directory and the boot records that the action calls for.
 func (injector *Injector) replaceDisk(injection *injection, node *node) error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	switch {
+	case injection.Action == workload.ActionReboot:
+		return os.RemoveAll(node.bootDirectory)
 	case injection.Action == workload.ActionEmptyDisk:
 		return errors.Join(os.RemoveAll(node.DataDirectory), os.MkdirAll(node.DataDirectory, directoryMode))
 	case injection.Action == workload.ActionOldDisk && node.Principal.Role == identity.RoleLedger:

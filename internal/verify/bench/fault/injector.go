@@ -17,6 +17,8 @@ import (
 	"errors"
 	"log/slog"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -32,12 +34,12 @@ import (
 )
 
 const (
-	// slowDelay is what action slow adds to each message and each fsync.
-	slowDelay = 400 * time.Millisecond
+	// SlowDelay is what action slow adds to each message and each fsync.
+	SlowDelay = 400 * time.Millisecond
 	// oldDiskAge is the age of the copy that action old_disk restores.
 	oldDiskAge = 60 * time.Second
-	// flapInterval is how long action flap holds the traffic, and then how long it delivers it. It exceeds an election timeout.
-	flapInterval = 3 * time.Second
+	// FlapInterval is how long action flap holds the traffic, and then how long it delivers it. It exceeds an election timeout.
+	FlapInterval = 3 * time.Second
 )
 
 // RunWrapperIfRequested does not return if an Injector started this process, to wrap a ledger node or as a subprocess.
@@ -66,6 +68,8 @@ type Injector struct {
 	injections []*injection
 	// buckets are the proxy's names for the archive's locations. It is empty without sites.
 	buckets []string
+	// bootDirectory contains each ledger node's same_boot_directory. It is empty unless KeepBootRecords was called.
+	bootDirectory string
 
 	// Start sets the fields below, and then closes started.
 	started     chan struct{}
@@ -88,6 +92,13 @@ func NewInjector(definition *workload.Workload, logger *slog.Logger) *Injector {
 	injector.proxy = proxy.NewProcess(definition.Sites.GetOneWayDelay(), injector.recordFailure)
 	injector.placeClients()
 	return injector
+}
+
+// KeepBootRecords gives each ledger node a same_boot_directory in parentDirectory, which must be on tmpfs. Only action
+// reboot empties it. The call must precede ConfigureProcess.
+func (injector *Injector) KeepBootRecords(parentDirectory string) (err error) {
+	injector.bootDirectory, err = os.MkdirTemp(parentDirectory, "pomona-bench-")
+	return err
 }
 
 // isProxyNeeded reports whether the sites or some fault act on connections that principal dials. All other
@@ -155,6 +166,10 @@ func (injector *Injector) ConfigureProcess(process *localcluster.Process) (optio
 		if process.Principal.Role == identity.RoleLedger && len(injector.buckets) > 0 {
 			options.Environment = append(options.Environment, listBucketVariables(proxyURL)...)
 		}
+	}
+	if process.Principal.Role == identity.RoleLedger && injector.bootDirectory != "" {
+		added.bootDirectory = filepath.Join(injector.bootDirectory, process.Name)
+		options.SameBootDirectory = added.bootDirectory
 	}
 	// Only a ledger node calls fsync.
 	if process.Principal.Role == identity.RoleLedger && slices.ContainsFunc(injector.definition.Faults, func(fault workload.Fault) bool {
@@ -226,6 +241,7 @@ func (injector *Injector) Close() {
 		injector.ledger.Close()
 	}
 	injector.proxy.Close()
+	_ = os.RemoveAll(injector.bootDirectory) // A reboot removes what remains.
 	for _, node := range injector.nodes {
 		if node.syncSupervisor != nil {
 			_ = node.syncSupervisor.Close()

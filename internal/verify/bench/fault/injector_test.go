@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func TestProxyIsUsedOnlyWhereAFaultNeedsIt(t *testing.T) {
@@ -63,6 +66,21 @@ func TestWaitForLogLineMatchesWholeFieldsOfOneLine(t *testing.T) {
 	} {
 		if err := waitForLogLine(ctx, strings.NewReader(log), "stage=unmask", "study=model-2"); !errors.Is(err, expected) {
 			t.Errorf("log %q: error is %v, expected %v", log, err, expected)
+		}
+	}
+}
+
+func TestOnlyARebootDiscardsBootRecords(t *testing.T) {
+	injector := NewInjector(loadWorkload(t, "smoke"), slog.Default())
+	defer injector.Close()
+	testutil.RequireNoError(t, injector.KeepBootRecords(t.TempDir()))
+	process := &localcluster.Process{Name: "ledger-1", Principal: identity.Principal{Role: identity.RoleLedger, Name: "1"}}
+	directory := injector.ConfigureProcess(process).SameBootDirectory
+	testutil.RequireNoError(t, os.Mkdir(directory, directoryMode))
+	for _, action := range []workload.Action{workload.ActionKill, workload.ActionReboot} {
+		testutil.RequireNoError(t, injector.replaceDisk(&injection{Fault: workload.Fault{Action: action}}, injector.nodes[0]))
+		if _, err := os.Stat(directory); (err == nil) != (action == workload.ActionKill) {
+			t.Errorf("after %s, the error for same_boot_directory is %v, expected one only after a reboot", action, err)
 		}
 	}
 }

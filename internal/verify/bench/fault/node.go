@@ -18,6 +18,8 @@ type node struct {
 	*localcluster.Process
 	// endpoint is the proxy's name for the process.
 	endpoint string
+	// bootDirectory is the node's same_boot_directory, or empty.
+	bootDirectory string
 	// syncSupervisor is nil unless some fault delays fsync.
 	syncSupervisor *slowsync.Supervisor
 
@@ -74,7 +76,7 @@ func (node *node) addSlowCount(difference int) error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	if node.slowCount += difference; node.syncSupervisor != nil {
-		return node.syncSupervisor.SetDelay(time.Duration(min(node.slowCount, 1)) * slowDelay)
+		return node.syncSupervisor.SetDelay(time.Duration(min(node.slowCount, 1)) * SlowDelay)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/breakdown"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
@@ -58,6 +59,9 @@ func (local *member) runCoordinator(ctx context.Context) (*report.Report, error)
 		}
 		_ = transport.Sleep(ctx, lastPollDelay) // runWorkload returns ctx's error.
 	})
+	finishMeasuring := breakdown.StartMeasuring(ctx, local.load.GetStartTime(), local.Workload, func() []history.Machine {
+		return local.readMachines(ctx)
+	})
 	cpuTime, _ := local.runWorkload(ctx, func() { before, _ = local.readServiceUsage(ctx) })
 	if background.Wait(); ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -73,7 +77,7 @@ func (local *member) runCoordinator(ctx context.Context) (*report.Report, error)
 	local.load.VerifyAuditLog(ctx)
 	record := local.load.GetHistory()
 	local.logDirectLatencies(record)
-	record.Usage.GeneratorCPUTime = cpuTime
+	record.Usage.GeneratorCPUTime, record.Usage.Machines = cpuTime, finishMeasuring()
 	for index := range totals {
 		record.AddTotals(&totals[index])
 	}
@@ -163,11 +167,13 @@ func (local *member) logDirectLatencies(record *history.History) {
 func (local *member) buildReport(record *history.History, verdicts []verdict, usageOmissions []string) *report.Report {
 	result := checker.CheckScope(local.Workload, record, checker.Scope{HasRun: true})
 	var rounds []report.Round
+	var timelines []breakdown.Timeline
 	for _, part := range verdicts {
 		result.AddResult(part.Result)
-		rounds = append(rounds, part.Rounds...)
+		rounds, timelines = append(rounds, part.Rounds...), append(timelines, part.Timelines...)
 	}
 	built := report.BuildFromParts(local.Workload, record, result, rounds)
+	built.Breakdown = breakdown.Build(local.Workload, record, timelines)
 	built.Omissions = slices.Concat(checkOmissions, usageOmissions)
 	if len(local.Workload.Faults) > 0 {
 		built.Omissions = append(built.Omissions, "check 0: the faults were declared, and are taken to have happened on time")

@@ -28,6 +28,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/breakdown"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
@@ -51,12 +52,14 @@ const (
 	itemVerdict      = "verdict"      // verdict
 	itemDone         = "done"         // bool, once no member needs another
 	itemUsage        = "usage"        // map[string]processUsage, from a monitor
+	itemMachine      = "machine"      // history.Machine, from a monitor
 )
 
 // verdict is the result of one generator's checks.
 type verdict struct {
-	Result checker.Result
-	Rounds []report.Round
+	Result    checker.Result
+	Rounds    []report.Round
+	Timelines []breakdown.Timeline
 }
 
 // Options configure one member.

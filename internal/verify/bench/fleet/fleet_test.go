@@ -87,6 +87,9 @@ func TestTwoGeneratorsProduceOneCheckedReport(t *testing.T) {
 			t.Fatalf("report is %+v, expected no violation, 4 scheduled rounds and the usage of 9 processes", result)
 		}
 		if result.ReleasedRoundCount > 0 {
+			if machineCount := len(result.Breakdown.Machines); machineCount != 4 || len(result.Breakdown.Groups) != 1 {
+				t.Errorf("the breakdown has %d machines and %d model groups, expected 4 and 1", machineCount, len(result.Breakdown.Groups))
+			}
 			if count := result.UncheckedCounts["weights"]; count != 0 {
 				t.Errorf("the weights of %d versions are unchecked, expected the generators to download all", count)
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/breakdown"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/generator"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
@@ -79,11 +80,15 @@ func (local *member) runClients(ctx context.Context, relays *localcluster.Cluste
 		return nil, err
 	}
 	var relayCPUTime time.Duration
+	finishMeasuring := breakdown.StartMeasuring(ctx, local.load.GetStartTime(), local.Workload, func() []history.Machine {
+		return []history.Machine{breakdown.ReadMachine(ctx, local.MemberAddresses[local.MemberIndex], breakdown.ListTargets(relays, nil))}
+	})
 	cpuTime, err := local.runWorkload(ctx, func() { relayCPUTime = relays.GetUsage().CPUTime })
 	if err != nil {
 		return nil, err
 	}
 	record := local.load.GetHistory()
+	record.Usage.Machines = finishMeasuring()
 	record.Usage.GeneratorCPUTime, record.Usage.RelayCPUTime = cpuTime, relays.GetUsage().CPUTime-relayCPUTime
 	if err := relays.CheckProcesses(); err != nil {
 		record.Failures = append(record.Failures, err.Error())
@@ -195,6 +200,7 @@ func (local *member) checkModels(ctx context.Context, own *history.History) (ver
 	return verdict{
 		checker.CheckScope(local.Workload, record, checker.Scope{ModelIndexes: indexes, AreRevealsUnobserved: true}),
 		report.ListRounds(local.Workload, record, models),
+		breakdown.ListTimelines(record, models),
 	}, nil
 }
 

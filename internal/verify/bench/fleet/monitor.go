@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,7 +14,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
+	"github.com/pomona-consortium/pomona/internal/verify/bench/breakdown"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 )
 
@@ -41,13 +44,13 @@ func RunMonitor(ctx context.Context, deployment *identity.Deployment, directory,
 	}
 	defer opened.closeExchange(nil)
 	opened.publishFunc(itemUsage, func(int) any { return readMachineUsage(directory) })
+	opened.publishFunc(itemMachine, func(int) any { return breakdown.ReadMachine(ctx, "", findServers(directory)) })
 	<-ctx.Done()
 	return nil
 }
 
-// readMachineUsage keys each process by its configuration's name. It skips one that exits meanwhile.
-func readMachineUsage(directory string) map[string]processUsage {
-	usages := map[string]processUsage{}
+// findServers names each server after its configuration, which must be under directory.
+func findServers(directory string) (servers []breakdown.Target) {
 	processes, _ := procfs.AllProcs()
 	for _, process := range processes {
 		arguments, _ := process.CmdLine()
@@ -62,11 +65,43 @@ func readMachineUsage(directory string) map[string]processUsage {
 		if workingDirectory, err := process.Cwd(); err == nil && !filepath.IsAbs(path) {
 			path = filepath.Join(workingDirectory, path)
 		}
-		if usage, err := localcluster.ReadUsage(process.PID); err == nil && strings.HasPrefix(path, directory+string(filepath.Separator)) {
-			usages[strings.TrimSuffix(filepath.Base(path), ".toml")] = processUsage{usage, process.PID}
+		if strings.HasPrefix(path, directory+string(filepath.Separator)) {
+			server := breakdown.Target{Name: strings.TrimSuffix(filepath.Base(path), ".toml"), PID: process.PID}
+			if configuration, err := config.Load(path); err == nil {
+				server.MetricsAddress = configuration.MetricsAddress
+			}
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+// readMachineUsage skips a process that exits meanwhile.
+func readMachineUsage(directory string) map[string]processUsage {
+	usages := map[string]processUsage{}
+	for _, server := range findServers(directory) {
+		if usage, err := localcluster.ReadUsage(server.PID); err == nil {
+			usages[server.Name] = processUsage{usage, server.PID}
 		}
 	}
 	return usages
+}
+
+// readMachines reads the coordinator's machine and each monitor's. One that does not answer has no counters.
+func (local *member) readMachines(ctx context.Context) []history.Machine {
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	machines := make([]history.Machine, len(local.MonitorAddresses))
+	var reads sync.WaitGroup
+	for index, address := range local.MonitorAddresses {
+		reads.Go(func() {
+			machines[index], _ = fetchItem[history.Machine](ctx, local.exchange, address, itemMachine)
+			machines[index].Name = address
+		})
+	}
+	own := breakdown.ReadMachine(ctx, local.MemberAddresses[0], []breakdown.Target{{Name: "coordinator", PID: os.Getpid()}})
+	reads.Wait()
+	return append(machines, own)
 }
 
 // readServiceUsage asks every monitor once, and describes those that did not answer.

@@ -162,15 +162,24 @@ func (attempt *attempt) wasChargeSeen() bool {
 	return attempt.record.Decision.IsCharged()
 }
 
-func (attempt *attempt) recordOutcome(message *pomonav1.Outcome) {
+// recordOutcome takes the reply to a request that was sent at sendTime.
+func (attempt *attempt) recordOutcome(message *pomonav1.Outcome, sendTime time.Duration) {
 	generator, outcome := attempt.study.generator, convertOutcome(message)
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
 	record := &attempt.record
-	record.OpenTime = time.UnixMilli(message.GetOpenTimeUnixMs()).Sub(generator.startTime)
-	if outcome.IsDecided() && record.DecisionTime == 0 {
+	if timings := message.GetTimings(); timings != nil && record.StageDurations == nil {
+		for _, milliseconds := range []uint32{
+			timings.OpenMs, timings.JoinMs, timings.ReserveMs, timings.UploadMs, timings.PrepareMs, timings.CommitMs, timings.UnmaskMs,
+		} {
+			record.StageDurations = append(record.StageDurations, time.Duration(milliseconds)*time.Millisecond)
+		}
+	}
+	record.OpenTime = generator.getOpenTime(message)
+	if !outcome.IsDecided() {
+		record.UndecidedTime = max(record.UndecidedTime, sendTime)
+	} else if record.DecisionTime == 0 {
 		record.DecisionTime, record.Decision = generator.getTime(), outcome
-		record.PollFailureTime = time.Duration(attempt.study.pollFailureTime.Load())
 	}
 	if outcome.IsCharged() && attempt.stopAwaiting != nil {
 		attempt.stopAwaiting()

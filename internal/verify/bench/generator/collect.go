@@ -158,8 +158,9 @@ func (generator *Generator) ReadFinalBalances(ctx context.Context, beginShard, e
 				break
 			}
 		}
-		expectedCount := offsets[shard+1] - offsets[shard]
-		for slot := uint32(0); slot < expectedCount; {
+		firstSlot := generator.enrollment.FirstSlots[shard]
+		expectedCount := firstSlot + offsets[shard+1] - offsets[shard]
+		for slot := firstSlot; slot < expectedCount; {
 			request := &pomonav1.ListBudgetsRequest{Shard: shard, FirstSlot: slot, SlotCount: expectedCount - slot}
 			page, err := callWithRetry(ctx, listBudgets, request)
 			if err != nil {
@@ -170,7 +171,7 @@ func (generator *Generator) ReadFinalBalances(ctx context.Context, beginShard, e
 				return final, fmt.Errorf("shard %d has %d patients and %d balances from slot %d, expected %d patients",
 					shard, page.GetPatientCount(), len(page.GetRemainingUnits()), slot, expectedCount)
 			}
-			if slot == 0 {
+			if slot == firstSlot {
 				final.HoldCount += int(page.GetHoldCount())
 			}
 			for _, heldUnits := range page.GetHeldUnits() {

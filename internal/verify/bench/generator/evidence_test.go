@@ -118,3 +118,41 @@ func TestFailedDownloadDiffersFromWrongFile(t *testing.T) {
 		}
 	}
 }
+
+// slowLedger answers each GetTransaction after a second, with the next of states.
+type slowLedger struct {
+	stubLedger
+	states []pomonav1.OutcomeState
+}
+
+func (stub *slowLedger) GetTransaction(context.Context, *pomonav1.GetTransactionRequest) (*pomonav1.GetTransactionResponse, error) {
+	time.Sleep(time.Second)
+	outcome := &pomonav1.Outcome{State: stub.states[0]}
+	stub.states = stub.states[1:]
+	return &pomonav1.GetTransactionResponse{Transaction: outcome}, nil
+}
+
+func TestQueuedPollRecordsItsSendTime(t *testing.T) {
+	const queueDelay = 623 * time.Second
+	const reserved, expired = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED
+	for _, testCase := range []struct {
+		states                                      []pomonav1.OutcomeState
+		expectedUndecidedTime, expectedDecisionTime time.Duration
+	}{
+		{[]pomonav1.OutcomeState{expired}, 0, queueDelay + time.Second},
+		{[]pomonav1.OutcomeState{reserved, expired}, queueDelay, queueDelay + retryDelay + 2*time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			polled := &transaction{
+				generator: newStubStudy(stubLedger{}).generator, pollSemaphore: make(chan struct{}, 1),
+				owner: &client.Ledger{LedgerServiceClient: &slowLedger{states: testCase.states}},
+			}
+			polled.pollSemaphore <- struct{}{}
+			time.AfterFunc(queueDelay, func() { <-polled.pollSemaphore })
+			polled.waitForDecision(t.Context())
+			if polled.UndecidedTime != testCase.expectedUndecidedTime || polled.DecisionTime != testCase.expectedDecisionTime {
+				t.Errorf("UndecidedTime is %v and DecisionTime %v, expected those of %+v", polled.UndecidedTime, polled.DecisionTime, testCase)
+			}
+		})
+	}
+}

@@ -74,6 +74,8 @@ type ClientOptions struct {
 	HasSeparateAgents bool
 	// ReadInterval separates the budget reads. The default is defaultReadInterval.
 	ReadInterval time.Duration
+	// NamePrefix precedes the names of the studies and transactions, so that they differ from an earlier run's.
+	NamePrefix string
 }
 
 // Options configure a Generator.

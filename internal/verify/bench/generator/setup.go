@@ -33,7 +33,9 @@ const (
 	// are created. These leave time to create them and to connect the clients.
 	baseStartDelay, startDelayPerStudy, connectCPUTimePerClient = 3 * time.Second, 50 * time.Millisecond, 50 * time.Millisecond
 	connectTimeout                                              = time.Minute
-	openCPUTimePerStudy                                         = 2 * time.Millisecond
+	// Between sites, creating and opening a study mostly waits for round trips, so more requests run at once.
+	startRoundTripsPerStudy, siteParallelFactor = 3, 4
+	openCPUTimePerStudy                         = 2 * time.Millisecond
 )
 
 func formatPolicyName(class int) string { return fmt.Sprintf("class-%d", class) }
@@ -84,7 +86,16 @@ func (generator *Generator) EstimateConnectTime() time.Duration {
 	if generator.HasSeparateAgents {
 		cpuTime += openCPUTimePerStudy * time.Duration(len(generator.agents)*len(generator.studies))
 	}
-	return cpuTime / time.Duration(runtime.GOMAXPROCS(0))
+	roundTripTime := time.Duration(startRoundTripsPerStudy*len(generator.studies)) * 2 * generator.Workload.Sites.GetOneWayDelay()
+	return cpuTime/time.Duration(runtime.GOMAXPROCS(0)) + roundTripTime
+}
+
+// getParallelCount returns the number of concurrent requests with which studies are created and opened.
+func (generator *Generator) getParallelCount() int {
+	if generator.Workload.Sites != nil {
+		return siteParallelFactor * parallelRequestCount
+	}
+	return parallelRequestCount
 }
 
 // PrepareCohorts takes every patient's ledger index, by patient index.
@@ -118,7 +129,7 @@ type Schedule struct {
 // SubmitStudies creates every study, with time zero at startDelay from now.
 func (generator *Generator) SubmitStudies(ctx context.Context, startDelay time.Duration) (Schedule, error) {
 	generator.startTime = readClocks().Add(startDelay)
-	err := generator.visitStudies(ctx, parallelRequestCount, (*study).submitStudy)
+	err := generator.visitStudies(ctx, generator.getParallelCount(), (*study).submitStudy)
 	schedule := Schedule{StartTime: generator.startTime}
 	for _, study := range generator.studies {
 		schedule.Approvals = append(schedule.Approvals, study.approval)
@@ -280,7 +291,7 @@ func (generator *Generator) ConnectClients(ctx context.Context, schedule Schedul
 	ctx, cancel := context.WithDeadline(ctx, generator.startTime.Add(connectTimeout))
 	defer cancel()
 	aggregators := make([]string, len(schedule.Approvals))
-	if err := generator.visitStudies(ctx, parallelRequestCount, func(study *study, ctx context.Context) (err error) {
+	if err := generator.visitStudies(ctx, generator.getParallelCount(), func(study *study, ctx context.Context) (err error) {
 		aggregators[study.Index], err = callWithRetry(ctx, generator.findAggregator, study.name)
 		return err
 	}); err != nil {
@@ -310,7 +321,7 @@ func (generator *Generator) ConnectClients(ctx context.Context, schedule Schedul
 		sequenceLength = len(generator.studies)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelRequestCount * runtime.GOMAXPROCS(0))
+	group.SetLimit(generator.getParallelCount() * runtime.GOMAXPROCS(0))
 	for id, openings := range openingsByClient {
 		for sequence := range slices.Chunk(openings, sequenceLength) {
 			group.Go(func() error { return generator.openStudies(ctx, id, sequence) })

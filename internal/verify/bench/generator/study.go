@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -31,8 +30,6 @@ type study struct {
 	cohort    *population.Cohort
 	// pendingVersions were seen and not yet downloaded when runRounds returned.
 	pendingVersions []history.Version
-	// pollFailureTime is the begin of the current series of failed polls of the attempts, or zero.
-	pollFailureTime atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// record lacks its Attempts until the history is collected.
@@ -47,7 +44,7 @@ func newStudy(generator *Generator, model *population.Model) *study {
 	return &study{
 		Model:     model,
 		generator: generator,
-		name:      FormatStudyName(model.Index),
+		name:      generator.NamePrefix + FormatStudyName(model.Index),
 		record:    history.Model{Rounds: make([]history.Round, model.RoundCount)},
 		attempts:  map[history.AttemptID]*attempt{},
 	}
@@ -55,6 +52,10 @@ func newStudy(generator *Generator, model *population.Model) *study {
 
 func convertAttemptID(id *pomonav1.AttemptID) history.AttemptID {
 	return history.AttemptID{Round: id.GetRound(), Attempt: id.GetAttempt()}
+}
+
+func (generator *Generator) getOpenTime(outcome *pomonav1.Outcome) time.Duration {
+	return time.UnixMilli(outcome.GetOpenTimeUnixMs()).Sub(generator.startTime)
 }
 
 func convertHash(hash []byte) (converted history.Hash) {
@@ -91,7 +92,7 @@ func (study *study) runRounds(ctx context.Context) {
 	share := study.generator.Share
 	if share.hasReaders() {
 		polls.Go(func() { study.pendingVersions = study.pollVersions(pollCtx, versionPollInterval) })
-		polls.Go(func() { study.pollAttempts(pollCtx) })
+		polls.Go(func() { study.pollAttempts(ctx, pollCtx.Done()) })
 	} else if share.hasDownloads(study.Index) {
 		interval := study.GetPeriodFraction(downloadPollFraction)
 		polls.Go(func() { study.pendingVersions = study.pollVersions(pollCtx, interval) })
@@ -124,29 +125,40 @@ func (study *study) repeatPoll(ctx context.Context, interval time.Duration, poll
 	}
 }
 
-// pollAttempts records when each attempt is decided.
-func (study *study) pollAttempts(ctx context.Context) {
+// pollAttempts records when each attempt is decided. Once stop is closed, it returns at the first poll that finds none
+// undecided, because an attempt that no client joined can outlast the rounds.
+func (study *study) pollAttempts(ctx context.Context, stop <-chan struct{}) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var first history.AttemptID
 	study.repeatPoll(ctx, attemptPollInterval, func() {
-		beginTime, failureTime := study.generator.getTime(), time.Duration(study.pollFailureTime.Load())
 		outcomes, err := study.readAttempts(ctx, first)
 		if ctx.Err() == nil {
-			study.pollFailureTime.Store(int64(updatePollFailureTime(failureTime, beginTime, err)))
 			study.generator.countError("ListAttempts", err)
 		}
 		// Only the last attempt can still change.
+		isDecided := err == nil
 		if len(outcomes) > 0 {
-			first = convertAttemptID(outcomes[len(outcomes)-1].GetAttempt())
+			last := outcomes[len(outcomes)-1]
+			first, isDecided = convertAttemptID(last.GetAttempt()), convertOutcome(last).IsDecided()
+		}
+		select {
+		case <-stop:
+			if isDecided {
+				cancel()
+			}
+		default:
 		}
 	})
 }
 
 // readAttempts reads and records one page of outcomes, from first on.
 func (study *study) readAttempts(ctx context.Context, first history.AttemptID) ([]*pomonav1.Outcome, error) {
+	sendTime := study.generator.getTime()
 	response, err := callOnce(ctx, study.generator.auditor.ListAttempts,
 		&pomonav1.ListAttemptsRequest{Study: study.name, FirstRound: first.Round, FirstAttempt: first.Attempt})
 	for _, outcome := range response.GetAttempts() {
-		study.getAttempt(convertAttemptID(outcome.GetAttempt())).recordOutcome(outcome)
+		study.getAttempt(convertAttemptID(outcome.GetAttempt())).recordOutcome(outcome, sendTime)
 	}
 	return response.GetAttempts(), err
 }

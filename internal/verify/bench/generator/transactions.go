@@ -1,8 +1,8 @@
 package generator
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -70,7 +70,7 @@ func (generator *Generator) runTransactions(ctx context.Context) {
 		if generator.sleepUntil(ctx, plan.ScheduledTime) != nil {
 			return
 		}
-		started := &transaction{generator: generator, key: fmt.Sprintf("transaction-%d", index)}
+		started := &transaction{generator: generator, key: fmt.Sprintf("%stransaction-%d", generator.NamePrefix, index)}
 		started.owner = generator.transactionOwners[index%len(generator.transactionOwners)]
 		started.pollSemaphore = pollSemaphoresByGroup[studyspec.GetDecisionGroup(started.key, len(pollSemaphoresByGroup))]
 		index++
@@ -100,7 +100,7 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 			replayCtx, cancel := context.WithTimeout(ctx, history.ReadTimeout)
 			if outcome, err := send(replayCtx); err == nil {
 				// A reservation may show as undecided only while no decision has been acknowledged.
-				if transaction.recordOutcome(outcome); transaction.DecisionTime != 0 {
+				if transaction.DecisionTime != 0 {
 					transaction.Replay = new(convertOutcome(outcome))
 				}
 			}
@@ -111,6 +111,12 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 		return
 	}
 	transaction.waitForDecision(ctx)
+	// Without this outcome, the checker has only bounds on its patients' spend. The other polls have ended by now.
+	if transaction.IsChargeUnread() && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		finalCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
+		defer cancel()
+		transaction.waitForDecision(finalCtx)
+	}
 }
 
 // sendRequests reserves, and then commits, releases a reservation of nobody, or abandons.
@@ -159,49 +165,52 @@ func (transaction *transaction) sendRequests(ctx context.Context, plan populatio
 	}
 }
 
-// sendRequest sends request with retries, records the outcome, and keeps the request for a replay.
-func sendRequest[Request any, Response interface{ GetTransaction() *pomonav1.Outcome }](
+// sendRequest sends request with retries, and keeps it for a replay.
+func sendRequest[Request any, Response outcomeResponse](
 	ctx context.Context, transaction *transaction, call func(context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
+	call = recordOutcomes(transaction, call)
 	transaction.requests = append(transaction.requests, func(ctx context.Context) (*pomonav1.Outcome, error) {
 		response, err := call(ctx, request)
 		return response.GetTransaction(), err
 	})
-	response, err := callWithRetry(ctx, call, request)
-	transaction.recordOutcome(response.GetTransaction())
-	return response, err
+	return callWithRetry(ctx, call, request)
 }
 
-func (transaction *transaction) recordOutcome(message *pomonav1.Outcome) {
-	if outcome := convertOutcome(message); outcome.IsDecided() && transaction.DecisionTime == 0 {
-		transaction.DecisionTime, transaction.Decision = transaction.generator.getTime(), outcome
+type outcomeResponse interface{ GetTransaction() *pomonav1.Outcome }
+
+// recordOutcomes returns call, extended to record the outcome in each response.
+func recordOutcomes[Request any, Response outcomeResponse](
+	transaction *transaction, call func(context.Context, Request) (Response, error),
+) func(context.Context, Request) (Response, error) {
+	return func(ctx context.Context, request Request) (Response, error) {
+		generator := transaction.generator
+		sendTime := generator.getTime()
+		response, err := call(ctx, request)
+		message := response.GetTransaction()
+		switch outcome := convertOutcome(message); {
+		case message == nil:
+		case !outcome.IsDecided():
+			transaction.UndecidedTime, transaction.OpenTime = sendTime, generator.getOpenTime(message)
+		case transaction.DecisionTime == 0:
+			transaction.DecisionTime, transaction.Decision = generator.getTime(), outcome
+		}
+		return response, err
 	}
 }
 
 // waitForDecision polls a transaction whose end its owner did not see.
 func (transaction *transaction) waitForDecision(ctx context.Context) {
 	for transaction.DecisionTime == 0 {
-		beginTime := transaction.generator.getTime()
 		transaction.pollSemaphore <- struct{}{}
-		response, err := callOnce(ctx, transaction.owner.GetTransaction, &pomonav1.GetTransactionRequest{Key: transaction.key})
+		_, err := callOnce(ctx, recordOutcomes(transaction, transaction.owner.GetTransaction), &pomonav1.GetTransactionRequest{Key: transaction.key})
 		<-transaction.pollSemaphore
-		transaction.recordOutcome(response.GetTransaction())
 		if isNotFound(err) {
 			transaction.DecisionTime = transaction.generator.getTime()
 		}
 		if transaction.DecisionTime != 0 || ctx.Err() != nil {
 			return
 		}
-		transaction.PollFailureTime = updatePollFailureTime(transaction.PollFailureTime, beginTime, err)
 		_ = transport.Sleep(ctx, retryDelay) // The next iteration tests ctx.
 	}
-}
-
-// updatePollFailureTime returns the begin of the unbroken series of failed polls that includes the poll
-// at beginTime, or zero if that poll succeeded.
-func updatePollFailureTime(previousTime, beginTime time.Duration, pollErr error) time.Duration {
-	if pollErr == nil {
-		return 0
-	}
-	return cmp.Or(previousTime, beginTime)
 }

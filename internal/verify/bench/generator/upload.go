@@ -53,7 +53,9 @@ func (pending *pendingUpload) buildUpload(ctx context.Context) (*client.Upload, 
 	}
 	// The buffer is taken only now, because nothing bounds the number of uploads that wait above.
 	plaintext := plaintextPool.Get().(*[]uint32)
+	member.UploadDueTime, member.BuildStartTime = pending.dueTime, generator.getTime()
 	upload, err := round.sealUpdate(ctx, pending.update, &member.Client, plaintext)
+	member.BuildEndTime = generator.getTime()
 	if err == nil {
 		return upload, plaintext
 	}
@@ -132,7 +134,7 @@ func (pending *pendingUpload) recordReply(sendTime time.Duration, err error) {
 	generator, member := pending.round.generator, pending.member
 	switch {
 	case err == nil:
-		member.Upload, member.UploadTime = history.UploadAccepted, sendTime
+		member.Upload, member.UploadTime, member.ConfirmationTime = history.UploadAccepted, sendTime, generator.getTime()
 		pending.isUploadAccepted.Store(true)
 	case pending.isTruncated:
 		member.Upload = history.UploadTruncated

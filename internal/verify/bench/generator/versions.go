@@ -13,6 +13,12 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 )
 
+const (
+	// A model above maxSingleCallParameterCount is downloaded in ranges, within largeDownloadTimeout.
+	maxSingleCallParameterCount = 1 << 23
+	largeDownloadTimeout        = 30 * time.Second
+)
+
 func isNotFound(err error) bool { return client.GetErrorReason(err) == apierror.NotFound }
 
 // convertVersion returns the record of a version that was listed at instant, and that has no other
@@ -112,9 +118,17 @@ func (study *study) downloadVersion(ctx context.Context, version *history.Versio
 // readVersion returns version's survivors, and sets its FileHash and SumHash if they are unset. If
 // needsFile is true it also sets WeightsHash, provided that the file is the one that FileHash names.
 func (study *study) readVersion(ctx context.Context, version *history.Version, needsFile bool) ([]string, error) {
-	response, err := callOnce(ctx, study.generator.auditor.GetModel, &pomonav1.GetModelRequest{
-		Study: study.name, Version: new(version.Number), MetadataOnly: !needsFile, IncludeSurvivors: true,
+	auditor, isLarge := study.generator.auditor, study.ParameterCount > maxSingleCallParameterCount
+	response, err := callOnce(ctx, auditor.GetModel, &pomonav1.GetModelRequest{
+		Study: study.name, Version: new(version.Number), MetadataOnly: !needsFile || isLarge, IncludeSurvivors: true,
 	})
+	if err == nil && needsFile && isLarge {
+		downloadCtx, cancel := context.WithTimeout(ctx, largeDownloadTimeout)
+		defer cancel()
+		var whole *pomonav1.GetModelResponse
+		whole, err = auditor.DownloadModel(downloadCtx, study.name, &version.Number)
+		response.Weights = whole.GetWeights()
+	}
 	if err != nil {
 		return nil, err
 	}

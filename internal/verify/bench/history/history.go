@@ -117,6 +117,9 @@ func (outcome Outcome) IsCanceled() bool {
 // IsDecided reports whether the reservation has ended.
 func (outcome Outcome) IsDecided() bool { return outcome.IsCharged() || outcome.IsCanceled() }
 
+// StageNames are the aggregator's stages of an attempt, up to the call that releases its version.
+var StageNames = []string{"open", "join", "reserve", "upload", "prepare", "commit", "unmask"}
+
 // Attempt is one try at a round.
 type Attempt struct {
 	ID AttemptID
@@ -127,10 +130,12 @@ type Attempt struct {
 	// DecisionTime is when Decision, the first decided outcome, was read.
 	DecisionTime time.Duration
 	Decision     Outcome
-	// PollFailureTime is the begin of the unbroken series of failed polls that preceded DecisionTime.
-	PollFailureTime time.Duration
+	// UndecidedTime is when the last request was sent whose reply showed the attempt as undecided.
+	UndecidedTime time.Duration
 	// Final is the outcome at the end of the run.
 	Final Outcome
+	// StageDurations is the aggregator's statement, in the order of StageNames. It is nil without a release.
+	StageDurations []time.Duration
 	// UploadDeadline is the earliest that an admission reply stated.
 	UploadDeadline time.Duration
 
@@ -186,7 +191,10 @@ type Client struct {
 	JoinTime, AdmissionTime, UploadTime time.Duration
 	// LastJoinTime is when the last try of the join was sent.
 	LastJoinTime time.Duration
-	RosterIndex  uint16
+	// UploadDueTime is when the simulated training ended, BuildStartTime and BuildEndTime enclose the building of
+	// the upload, and ConfirmationTime is when the client learned that the aggregator had it, also behind a relay.
+	UploadDueTime, BuildStartTime, BuildEndTime, ConfirmationTime time.Duration
+	RosterIndex                                                   uint16
 	// Neighbors holds roster indexes. It is empty unless the tap saw the attempt's roster.
 	Neighbors     []uint16
 	AdmittedCount uint32
@@ -267,8 +275,9 @@ type Transaction struct {
 	// unspecified if the ledger stated that the transaction does not exist.
 	DecisionTime time.Duration
 	Decision     Outcome
-	// PollFailureTime is the begin of the unbroken series of failed polls that preceded DecisionTime.
-	PollFailureTime time.Duration
+	// UndecidedTime is when the last request was sent whose reply showed the transaction as undecided. OpenTime is
+	// what that reply stated, by the ledger's clock.
+	UndecidedTime, OpenTime time.Duration
 	// Replay is the outcome that the last replayed request returned from DecisionTime on, or nil.
 	Replay *Outcome
 }
@@ -306,6 +315,8 @@ type Usage struct {
 	LedgerCounts LedgerCounts
 	// StealTime is the time for which the hypervisor withheld the machine's CPUs, and MachineTime is the sum of all their states.
 	StealTime, MachineTime time.Duration
+	// Machines covers only the time from a fifth of the workload's duration to its end, when the load is steady.
+	Machines []Machine
 }
 
 // LedgerCounts is the work of all ledger nodes. A count is 0 if their release does not export it.

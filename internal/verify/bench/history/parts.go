@@ -171,6 +171,7 @@ func (record *History) AddTotals(other *History) {
 	usage := &record.Usage
 	usage.RelayCPUTime += other.Usage.RelayCPUTime
 	usage.GeneratorCPUTime += other.Usage.GeneratorCPUTime
+	usage.Machines = append(usage.Machines, other.Usage.Machines...)
 	usage.WANBytes += other.Usage.WANBytes
 	usage.WANUploadBytes += other.Usage.WANUploadBytes
 	usage.WANModelBytes += other.Usage.WANModelBytes

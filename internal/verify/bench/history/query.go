@@ -36,6 +36,16 @@ func (attempt *Attempt) IsCharged() bool {
 	return attempt.Decision.IsCharged() || attempt.Final.IsCharged()
 }
 
+// IsDecidedForOwner reports whether the owner's own requests returned the decision, rather than a later poll or replay.
+func (transaction *Transaction) IsDecidedForOwner() bool {
+	return transaction.DecisionTime != 0 && transaction.DecisionTime <= transaction.FinishTime
+}
+
+// IsChargeUnread reports whether the transaction may be charged, although no outcome says so.
+func (transaction *Transaction) IsChargeUnread() bool {
+	return transaction.IsCommitSent && transaction.DecisionTime == 0
+}
+
 // GetTimeRange returns the earliest and latest of one time field of the clients, or zeros if no
 // client has it set.
 func (attempt *Attempt) GetTimeRange(getTime func(*Client) time.Duration) (earliest, latest time.Duration) {

@@ -40,6 +40,8 @@ type Options struct {
 	// the clients, of which each has its own connections.
 	ClientCount int           `json:"client_count,omitempty"`
 	Duration    time.Duration `json:"-"`
+	// FinalGroupCount, unless it is zero, is the count to which [RunLocally] first raises the decision groups.
+	FinalGroupCount int `json:"final_group_count,omitempty"`
 	// Hospital, if set, is the hospital for which the patients are enrolled.
 	Hospital string `json:"-"`
 }
@@ -67,8 +69,8 @@ func (options Options) Validate() error {
 type Target struct {
 	// Config must have the operator's certificate.
 	Config client.Config
-	// GetCPUTime returns the CPU time of all ledger nodes. It is nil if they run elsewhere.
-	GetCPUTime func() time.Duration
+	// ListCPUTimes returns the CPU time of each ledger node. It is nil if they run elsewhere.
+	ListCPUTimes func() []time.Duration
 	// StartTime, if set, is when the timed part begins, so that jobs on several machines overlap.
 	StartTime time.Time
 	Logger    *slog.Logger
@@ -87,7 +89,9 @@ type Report struct {
 	P50Milliseconds   float64 `json:"p50_ms"`
 	P99Milliseconds   float64 `json:"p99_ms"`
 	ServiceCPUSeconds float64 `json:"service_cpu_s"`
-	EnrollmentSeconds float64 `json:"enrollment_s"`
+	// NodeCPUSeconds divides ServiceCPUSeconds among the nodes of a local cluster.
+	NodeCPUSeconds    []float64 `json:"node_cpu_s,omitempty"`
+	EnrollmentSeconds float64   `json:"enrollment_s"`
 	// RestartSeconds lasts from the kill of a node until all of its replicas have caught up.
 	RestartSeconds         float64 `json:"restart_s"`
 	PeakServiceMemoryBytes uint64  `json:"peak_service_memory_bytes"`
@@ -126,9 +130,9 @@ func Run(ctx context.Context, target Target, options Options) (*Report, error) {
 	if options.Job == JobRounds {
 		transactions = drawRounds(options, ledger, patients)
 	}
-	getCPUTime := target.GetCPUTime
-	if getCPUTime == nil {
-		getCPUTime = func() time.Duration { return 0 }
+	listCPUTimes := target.ListCPUTimes
+	if listCPUTimes == nil {
+		listCPUTimes = func() []time.Duration { return nil }
 	}
 	if !target.StartTime.IsZero() {
 		if delay := time.Until(target.StartTime); delay < 0 {
@@ -140,14 +144,18 @@ func Run(ctx context.Context, target Target, options Options) (*Report, error) {
 	}
 	target.Logger.Info("running", "job", options.Job)
 	latencies := history.NewHistogram()
-	beginTime, beginCPUTime := time.Now(), getCPUTime()
+	beginTime, beginCPUTimes := time.Now(), listCPUTimes()
 	if err := transactions.sendTransactions(ctx, latencies); err != nil {
 		return nil, err
 	}
 	if err := patients.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
-	report.ElapsedSeconds, report.ServiceCPUSeconds = time.Since(beginTime).Seconds(), (getCPUTime() - beginCPUTime).Seconds()
+	report.ElapsedSeconds = time.Since(beginTime).Seconds()
+	for index, cpuTime := range listCPUTimes() {
+		report.NodeCPUSeconds = append(report.NodeCPUSeconds, (cpuTime - beginCPUTimes[index]).Seconds())
+		report.ServiceCPUSeconds += report.NodeCPUSeconds[index]
+	}
 
 	transactionCount, chargeCount := transactions.checkAnswers()
 	report.TransactionsPerSecond = float64(transactionCount) / report.ElapsedSeconds

@@ -37,13 +37,27 @@ func RunLocally(
 	if err := cluster.Start(startCtx); err != nil {
 		return nil, err
 	}
+	if cluster.Topology.StandbyNodeCount > 0 {
+		err = cluster.AddStandbyNodes(startCtx)
+	}
+	if err == nil && options.FinalGroupCount > 0 {
+		err = cluster.AddDecisionGroups(startCtx, options.FinalGroupCount)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("enlarge the ledger: %w", err)
+	}
 	config, err := client.LoadConfig(cluster.GetAdminConfigPath())
 	if err != nil {
 		return nil, err
 	}
-	getCPUTime := func() time.Duration { return cluster.GetUsage().CPUTime }
+	listCPUTimes := func() (cpuTimes []time.Duration) {
+		for _, node := range cluster.LedgerNodes {
+			cpuTimes = append(cpuTimes, node.GetUsage().CPUTime)
+		}
+		return cpuTimes
+	}
 	config.DiscardAccount = true
-	if report, err = Run(ctx, Target{Config: config, GetCPUTime: getCPUTime, Logger: logger}, options); err != nil {
+	if report, err = Run(ctx, Target{Config: config, ListCPUTimes: listCPUTimes, Logger: logger}, options); err != nil {
 		return nil, err
 	}
 	usage := cluster.GetUsage()

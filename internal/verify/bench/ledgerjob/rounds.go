@@ -19,6 +19,9 @@ import (
 // unchargedFraction is the part of a round's admitted patients that its commit releases.
 const unchargedFraction = 0.05
 
+// maxCohortCount bounds the cohorts that a job draws, each of which takes a pass over the patients. Later rounds name them again.
+const maxCohortCount = 100
+
 // roundLoad is JobRounds. Its cohorts are drawn and encoded before the timed part.
 type roundLoad struct {
 	ledger   *client.Ledger
@@ -39,8 +42,9 @@ func drawRounds(options Options, ledger *client.Ledger, patients *Accounts) *rou
 	namedFraction := float64(options.CohortSize) / float64(options.PatientCount)
 	var running errgroup.Group
 	running.SetLimit(runtime.GOMAXPROCS(0))
-	for roundIndex := range load.rounds {
+	for roundIndex := range min(len(load.rounds), maxCohortCount) {
 		running.Go(func() error {
+			useCount := uint32((len(load.rounds)-1-roundIndex)/maxCohortCount + 1)
 			seed := draw.NewValue(options.Seed, "ledger rounds").Derive(roundIndex)
 			var named, admitted, uncharged []client.PatientIndex
 			for number, index := range patients.Indexes {
@@ -54,7 +58,7 @@ func drawRounds(options Options, ledger *client.Ledger, patients *Accounts) *rou
 				if admitted = append(admitted, index); fraction < unchargedFraction*namedFraction {
 					uncharged = append(uncharged, index)
 				} else {
-					atomic.AddUint32(&patients.ChargeCounts[number], 1)
+					atomic.AddUint32(&patients.ChargeCounts[number], useCount)
 				}
 			}
 			load.rounds[roundIndex] = round{
@@ -66,6 +70,9 @@ func drawRounds(options Options, ledger *client.Ledger, patients *Accounts) *rou
 		})
 	}
 	_ = running.Wait() // No function fails.
+	for roundIndex := maxCohortCount; roundIndex < len(load.rounds); roundIndex++ {
+		load.rounds[roundIndex] = load.rounds[roundIndex%maxCohortCount]
+	}
 	// The answers then reuse the memory of the draws, and cause no page faults in the timed part.
 	runtime.GC()
 	return load

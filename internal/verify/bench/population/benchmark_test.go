@@ -46,3 +46,16 @@ func BenchmarkRoundBookkeeping(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkAdvanceSmallCohort moves the window of a study that has 12 of 600 hospitals.
+func BenchmarkAdvanceSmallCohort(b *testing.B) {
+	definition, err := workload.Load("../../../../workloads/many_hospitals.json")
+	if err != nil {
+		b.Fatal(err)
+	}
+	models := population.ListModels(definition)
+	cohort := population.NewCohort(models[len(models)-1], historytest.Enroll(b, definition))
+	for b.Loop() {
+		cohort.AdvanceRound()
+	}
+}

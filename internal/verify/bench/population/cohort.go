@@ -25,6 +25,8 @@ type Cohort struct {
 	roundIndex  int
 	// listCapacities is each client's previous list length.
 	listCapacities []int
+	// hasClients is indexed by hospital. It is nil if every hospital has one of the model's clients.
+	hasClients []bool
 	// clientCounts has, by hospital, the number of clients whose lists are built.
 	clientCounts []int
 }
@@ -43,6 +45,9 @@ func NewCohort(model *Model, enrollment *Enrollment) *Cohort {
 		clientCounts:   make([]int, model.workload.HospitalCount),
 	}
 	for hospital := range uint16(model.workload.HospitalCount) {
+		if model.ClientCount < model.workload.HospitalCount {
+			cohort.hasClients = append(cohort.hasClients, model.GetHospitalClientCount(hospital) > 0)
+		}
 		if enrollment.isHospitalIncluded == nil || enrollment.isHospitalIncluded[hospital] {
 			cohort.clientCounts[hospital] = model.GetHospitalClientCount(hospital)
 		}
@@ -50,7 +55,7 @@ func NewCohort(model *Model, enrollment *Enrollment) *Cohort {
 	hotPermutation := draw.NewPermutation(model.getSeed("cohort hot patients"), hotCount)
 	windowSize := model.CohortSize
 	for cursor, neededCount := 0, min(hotCount*4/5, model.CohortSize/2); cursor < hotCount && neededCount > 0; cursor++ {
-		if patientIndex := hotPermutation.GetElement(cursor); cohort.isEligible(patientIndex) {
+		if patientIndex := hotPermutation.GetElement(cursor); len(cohort.selectEligible([]int{patientIndex})) > 0 {
 			if enrollment.isIncluded(patientIndex) {
 				cohort.members.Add(enrollment.Positions[patientIndex])
 			}
@@ -81,7 +86,7 @@ func (cohort *Cohort) collectWindow(cursor *int, count int) (included *roaring.B
 		for offset := range batch {
 			batch[offset] += hotCount
 		}
-		batch = slices.DeleteFunc(batch, func(patientIndex int) bool { return !cohort.isEligible(patientIndex) })
+		batch = cohort.selectEligible(batch)
 		eligibleCount += len(batch)
 		batch = slices.DeleteFunc(batch, func(patientIndex int) bool { return !cohort.enrollment.isIncluded(patientIndex) })
 		// With the lookups in their own loop, their cache misses overlap.
@@ -95,17 +100,37 @@ func (cohort *Cohort) collectWindow(cursor *int, count int) (included *roaring.B
 	return builder.buildSet(), eligibleCount
 }
 
-// isEligible reports whether one of the model's hospitals has the patient.
-func (cohort *Cohort) isEligible(patientIndex int) bool {
-	if cohort.model.ClientCount >= cohort.model.workload.HospitalCount {
-		return true
+// selectEligible removes the patients whom none of the model's hospitals has. A study of 12 hospitals among 600 keeps
+// one in 40, so each column is read in its own loop, whose cache misses overlap.
+func (cohort *Cohort) selectEligible(patientIndexes []int) []int {
+	if cohort.hasClients == nil {
+		return patientIndexes
 	}
-	for _, hospital := range cohort.enrollment.listHospitals(cohort.enrollment.Positions[patientIndex]) {
-		if cohort.model.GetHospitalClientCount(hospital) > 0 {
-			return true
+	enrollment, eligible := cohort.enrollment, patientIndexes[:0]
+	var candidates [64]struct {
+		position, begin, end uint32
+		firstHospital        uint16
+	}
+	for batch := range slices.Chunk(patientIndexes, len(candidates)) {
+		for offset, patientIndex := range batch {
+			candidates[offset].position = enrollment.Positions[patientIndex]
+		}
+		for offset := range batch {
+			candidate := &candidates[offset]
+			candidate.begin, candidate.end = enrollment.hospitalOffsets[candidate.position], enrollment.hospitalOffsets[candidate.position+1]
+		}
+		for offset := range batch {
+			candidates[offset].firstHospital = enrollment.hospitals[candidates[offset].begin]
+		}
+		for offset, patientIndex := range batch {
+			candidate := &candidates[offset]
+			if cohort.hasClients[candidate.firstHospital] ||
+				slices.ContainsFunc(enrollment.hospitals[candidate.begin+1:candidate.end], func(hospital uint16) bool { return cohort.hasClients[hospital] }) {
+				eligible = append(eligible, patientIndex)
+			}
 		}
 	}
-	return false
+	return eligible
 }
 
 // AdvanceRound moves the window to the next round.
@@ -157,7 +182,7 @@ func (cohort *Cohort) ListNamedPatients() [][]patient.Index {
 			for member.position >= enrollment.ShardOffsets[shard+1] {
 				shard++
 			}
-			ledgerIndex := patient.MakeIndex(shard, member.position-enrollment.ShardOffsets[shard])
+			ledgerIndex := patient.MakeIndex(shard, enrollment.FirstSlots[shard]+member.position-enrollment.ShardOffsets[shard])
 			clientDraw := clientSeed.Derive(int(member.patientIndex))
 			for _, hospital := range enrollment.hospitals[member.begin:member.end] {
 				if clientCount := cohort.clientCounts[hospital]; clientCount > 0 {

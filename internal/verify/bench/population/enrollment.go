@@ -19,6 +19,8 @@ import (
 // column sequentially and leaves every client's list sorted, so no round sorts anything.
 type Enrollment struct {
 	history.Directory
+	// FirstSlots has, by shard, the number of patients that the ledger had before the workload's.
+	FirstSlots []uint32
 	// Positions maps a patient index to its position.
 	Positions []uint32
 	// The hospitals of a position are hospitals[hospitalOffsets[position]:hospitalOffsets[position+1]].
@@ -32,15 +34,18 @@ type Enrollment struct {
 	includedFraction   float64
 }
 
-// NewEnrollment takes each patient's ledger index, by patient index. The workload's patients must be
-// the ledger's only ones.
+// NewEnrollment takes each patient's ledger index, by patient index. The workload's patients must have
+// consecutive slots on each shard.
 func NewEnrollment(patients *Patients, shardCount int, ledgerIndexes []patient.Index) (*Enrollment, error) {
 	patientCount := len(ledgerIndexes)
-	shardOffsets := make([]uint32, shardCount+1)
+	shardOffsets, firstSlots := make([]uint32, shardCount+1), make([]uint32, shardCount)
 	for patientIndex, ledgerIndex := range ledgerIndexes {
 		shard := int(patient.GetShard(ledgerIndex))
 		if shard >= shardCount {
 			return nil, fmt.Errorf("patient %d is on shard %d, expected less than shard_count %d", patientIndex, shard, shardCount)
+		}
+		if slot := patient.GetSlot(ledgerIndex); shardOffsets[shard+1] == 0 || slot < firstSlots[shard] {
+			firstSlots[shard] = slot
 		}
 		shardOffsets[shard+1]++
 	}
@@ -49,6 +54,7 @@ func NewEnrollment(patients *Patients, shardCount int, ledgerIndexes []patient.I
 	}
 	enrollment := &Enrollment{
 		Directory:         history.Directory{ShardOffsets: shardOffsets, PatientIndexes: make([]uint32, patientCount)},
+		FirstSlots:        firstSlots,
 		signalCoordinates: make([]uint8, patientCount),
 		Positions:         make([]uint32, patientCount),
 		hospitalOffsets:   make([]uint32, patientCount+1),
@@ -58,7 +64,7 @@ func NewEnrollment(patients *Patients, shardCount int, ledgerIndexes []patient.I
 	for patientIndex, ledgerIndex := range ledgerIndexes {
 		position := enrollment.GetPosition(ledgerIndex)
 		if position >= shardOffsets[patient.GetShard(ledgerIndex)+1] || isTaken[position] {
-			return nil, fmt.Errorf("patient %d has ledger index %#x, expected a distinct slot in a ledger without other patients",
+			return nil, fmt.Errorf("patient %d has ledger index %#x, expected a distinct slot, and no other patient between the workload's",
 				patientIndex, ledgerIndex)
 		}
 		isTaken[position] = true
@@ -112,7 +118,8 @@ func (enrollment *Enrollment) isIncluded(patientIndex int) bool {
 
 // GetPosition returns the position of a ledger index.
 func (enrollment *Enrollment) GetPosition(ledgerIndex patient.Index) uint32 {
-	return enrollment.ShardOffsets[patient.GetShard(ledgerIndex)] + patient.GetSlot(ledgerIndex)
+	shard := patient.GetShard(ledgerIndex)
+	return enrollment.ShardOffsets[shard] + patient.GetSlot(ledgerIndex) - enrollment.FirstSlots[shard]
 }
 
 // CountSignal returns how many of the patients contribute at each coordinate.

@@ -11,6 +11,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history/historytest"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func parseWorkload(t *testing.T) *workload.Workload {
@@ -203,5 +204,27 @@ func TestRestrictedCohortNamesTheSamePatients(t *testing.T) {
 			whole.AdvanceRound()
 			restricted.AdvanceRound()
 		}
+	}
+}
+
+func TestEnrollmentSkipsEarlierPatients(t *testing.T) {
+	definition := parseWorkload(t)
+	ledgerIndexes := make([]patient.Index, definition.PatientCount)
+	for index := range uint32(len(ledgerIndexes)) {
+		ledgerIndexes[index] = patient.MakeIndex(index%2, 100*(index%2+1)+index/2)
+	}
+	enrollment := testutil.Must(population.NewEnrollment(population.NewPatients(definition), 2, ledgerIndexes))
+	named := slices.Concat(population.NewCohort(population.ListModels(definition)[0], enrollment).ListNamedPatients()...)
+	if !slices.Equal(enrollment.FirstSlots, []uint32{100, 200}) || len(named) == 0 {
+		t.Fatalf("FirstSlots is %v with %d named patients, expected [100 200] and some", enrollment.FirstSlots, len(named))
+	}
+	for _, ledgerIndex := range named {
+		if found := ledgerIndexes[enrollment.PatientIndexes[enrollment.GetPosition(ledgerIndex)]]; found != ledgerIndex {
+			t.Fatalf("the position of ledger index %#x has the patient with %#x", ledgerIndex, found)
+		}
+	}
+	ledgerIndexes[0]--
+	if _, err := population.NewEnrollment(population.NewPatients(definition), 2, ledgerIndexes); err == nil {
+		t.Error("slots with a gap were accepted, expected an error")
 	}
 }

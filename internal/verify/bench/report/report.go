@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/verify/bench/breakdown"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/population"
@@ -63,6 +64,10 @@ type Report struct {
 	// MaxReleaseGapSeconds is the longest interval without any release, from time zero on.
 	MaxReleaseGapSeconds *float64 `json:"max_release_gap_s"`
 	MinStudyReleaseCount int      `json:"min_study_release_count"`
+	// FaultReleaseGapsSeconds has one value for each fault: the longest interval without any release that starts in its
+	// window. FaultTransactionGapsSeconds is the same for the commits that owners of transactions received.
+	FaultReleaseGapsSeconds     []*float64 `json:"fault_release_gaps_s"`
+	FaultTransactionGapsSeconds []*float64 `json:"fault_transaction_gaps_s"`
 
 	// PatientsPerServiceCPUSecond counts the contributors to on-time rounds. The service is all ledger nodes,
 	// aggregators and trustees. Its usage includes reads and transactions, and excludes setup.
@@ -98,7 +103,8 @@ type Report struct {
 	StealSeconds  float64  `json:"steal_s"`
 	StealFraction *float64 `json:"steal_fraction"`
 
-	Soak *soak.Result `json:"soak,omitempty"`
+	Soak      *soak.Result         `json:"soak,omitempty"`
+	Breakdown *breakdown.Breakdown `json:"breakdown,omitempty"`
 
 	// LateRounds describes the first required rounds that were not on time.
 	LateRounds         []string       `json:"late_rounds"`
@@ -111,7 +117,10 @@ func Build(definition *workload.Workload, record *history.History) *Report {
 	if result.HasEligiblePatient == nil {
 		return BuildFromParts(definition, record, result, nil)
 	}
-	return BuildFromParts(definition, record, result, ListRounds(definition, record, population.ListModels(definition)))
+	models := population.ListModels(definition)
+	report := BuildFromParts(definition, record, result, ListRounds(definition, record, models))
+	report.Breakdown = breakdown.Build(definition, record, breakdown.ListTimelines(record, models))
+	return report
 }
 
 // BuildFromParts computes the report of a history that has been checked. It modifies rounds, and
@@ -158,7 +167,7 @@ func BuildFromParts(definition *workload.Workload, record *history.History, resu
 	report.addRoundFigures(record, rounds)
 	report.addTransactionFigures(record)
 	report.addUsageFigures(record.Usage)
-	report.addReleaseFigures(definition, rounds)
+	report.addGapFigures(definition, record, rounds)
 	report.addReadFigures(record)
 	report.applyCriteria(definition.PassCriteria)
 	report.applyCoverage(result)
@@ -280,27 +289,6 @@ func (report *Report) addUsageFigures(usage history.Usage) {
 	report.StealFraction = computeRatio(report.StealSeconds, usage.MachineTime.Seconds())
 }
 
-// addReleaseFigures measures starvation, inside fault windows too. The intervals without a release
-// include those from time zero and until duration_s.
-func (report *Report) addReleaseFigures(definition *workload.Workload, rounds []Round) {
-	if len(rounds) == 0 {
-		return
-	}
-	releaseCounts, releaseTimes := make([]int, len(definition.ListModels())), []time.Duration{0}
-	for _, round := range rounds {
-		if round.ReadableTime != 0 {
-			releaseCounts[round.ModelIndex]++
-			releaseTimes = append(releaseTimes, round.ReadableTime)
-		}
-	}
-	slices.Sort(releaseTimes)
-	maxGap := definition.Duration.ToDuration() - releaseTimes[len(releaseTimes)-1]
-	for index, releaseTime := range releaseTimes[1:] {
-		maxGap = max(maxGap, releaseTime-releaseTimes[index])
-	}
-	report.MaxReleaseGapSeconds, report.MinStudyReleaseCount = new(maxGap.Seconds()), slices.Min(releaseCounts)
-}
-
 // addReadFigures counts a read that failed with its whole timeout.
 func (report *Report) addReadFigures(record *history.History) {
 	var latencies []float64
@@ -365,7 +353,7 @@ func ComputeDirectP99Millis(record *history.History, begin, end time.Duration) *
 		isCounted := !transaction.IsAbandoned && begin <= transaction.ScheduledTime && transaction.ScheduledTime < end
 		if isCounted && isOutsideWindows(record.Faults, transaction.ScheduledTime, transaction.FinishTime) {
 			latency := transaction.FinishTime - transaction.ScheduledTime
-			if transaction.DecisionTime == 0 || transaction.DecisionTime > transaction.FinishTime {
+			if !transaction.IsDecidedForOwner() {
 				latency = max(latency, history.TransactionRetryTime)
 			}
 			latencies = append(latencies, convertToMillis(latency))

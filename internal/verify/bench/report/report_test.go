@@ -53,6 +53,14 @@ func TestReportFigures(t *testing.T) {
 			delayLastRound(record)
 			addFault(definition, record, trustee, 9*time.Second, 11*time.Second)
 		}, map[string]float64{"on_time_fraction": math.NaN(), "fault_on_time_fractions": 0.5, "fault_p99_overhead_s": 4.201}, "fault_on_time_fractions[0]"},
+		{"gaps that outlast a window", func(definition *workload.Workload, record *history.History) {
+			addFault(definition, record, trustee, time.Second, 2*time.Second)
+			record.Transactions = append(record.Transactions, history.Transaction{ScheduledTime: 9 * time.Second, FinishTime: 10 * time.Second})
+			record.Transactions[3].DecisionTime = 11 * time.Second
+		}, map[string]float64{"fault_release_gaps_s": 10, "fault_transaction_gaps_s": 10}, ""},
+		{"gaps until the end of the load", func(definition *workload.Workload, record *history.History) {
+			addFault(definition, record, trustee, 29*time.Second, 30*time.Second)
+		}, map[string]float64{"fault_release_gaps_s": 1, "fault_transaction_gaps_s": 1}, ""},
 		{"late round without enough hospitals", func(definition *workload.Workload, record *history.History) {
 			delayLastRound(record)
 			for hospital := range 5 {
@@ -125,5 +133,19 @@ func TestViolationFailsRun(t *testing.T) {
 	if result.Passed || !strings.Contains(summary.String(), "check 5: patient") ||
 		!strings.HasSuffix(summary.String(), "FAILED: 1 violations, 0 unmet criteria\n") {
 		t.Errorf("passed is %t with this summary, expected a failure of check 5:\n%s", result.Passed, &summary)
+	}
+}
+
+func TestTimelineAssignsWorkToItsScheduledInterval(t *testing.T) {
+	definition, record := historytest.Build(t)
+	delayLastRound(record)
+	record.FailedReadTimes = []time.Duration{time.Hour}
+	var timeline strings.Builder
+	if err := report.WriteTimeline(&timeline, definition, record, 20*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	const expectedRows = "0 0 of 2 0.50 0.50 20 20 0 5 5 0 20 1 of 1 4.20 4.20 20 20 0 5 5 1"
+	if text := strings.Join(strings.Fields(timeline.String()), " "); !strings.HasSuffix(text, expectedRows) {
+		t.Errorf("the timeline is %q, expected the rows %q", text, expectedRows)
 	}
 }

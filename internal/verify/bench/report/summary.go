@@ -17,6 +17,14 @@ func FormatFigure(format string, value *float64) string {
 	return fmt.Sprintf(format, *value)
 }
 
+func formatFigures(format string, values []*float64) string {
+	var texts []string
+	for _, value := range values {
+		texts = append(texts, FormatFigure(format, value))
+	}
+	return strings.Join(texts, ", ")
+}
+
 // WriteSummary writes the report for a person, with the lists first and the figures and the verdict last.
 func (report *Report) WriteSummary(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
@@ -54,11 +62,9 @@ func (report *Report) WriteSummary(writer io.Writer) error {
 	fmt.Fprintf(table, "joins\tp99 %s\n", FormatFigure("%.3f s", report.JoinP99Seconds))
 	fmt.Fprintf(table, "replays\t%d\n", report.ReplayCount)
 	if len(report.FaultOnTimeFractions) > 0 {
-		var fractions []string
-		for _, fraction := range report.FaultOnTimeFractions {
-			fractions = append(fractions, FormatFigure("%.3f", fraction))
-		}
-		fmt.Fprintf(table, "on time in fault windows\t%s\n", strings.Join(fractions, ", "))
+		fmt.Fprintf(table, "on time in fault windows\t%s\n", formatFigures("%.3f", report.FaultOnTimeFractions))
+		fmt.Fprintf(table, "longest gaps in fault windows\treleases %s; transactions %s\n",
+			formatFigures("%.1f s", report.FaultReleaseGapsSeconds), formatFigures("%.1f s", report.FaultTransactionGapsSeconds))
 		fmt.Fprintf(table, "overhead in fault windows\tp99 %s, %d rounds interrupted\n",
 			FormatFigure("%.3f s", report.FaultP99OverheadSeconds), report.InterruptedRoundCount)
 	}

@@ -30,6 +30,8 @@ type account struct {
 	run    *simulation.Simulation
 	shards [shardCount]shardAccount
 	groups [decisionGroupCount]groupAccount
+	// triesByDigest has the sequence numbers under which each direct transaction has reserved, in any group.
+	triesByDigest map[string][]*transaction
 	// transactions holds every transaction and attempt, in order of opening.
 	transactions []*transaction
 	// holds has every hold that a shard has had.
@@ -70,11 +72,9 @@ type groupAccount struct {
 	nowMs uint64
 	// transactions is indexed by sequence number.
 	transactions, undecided, granted []*transaction
-	// triesByDigest has the sequence numbers under which each direct transaction has reserved.
-	triesByDigest    map[string][]*transaction
-	leaseDeadlinesMs map[uint64]uint64
-	unconfirmedCount uint64
-	study            studyAccount
+	leaseDeadlinesMs                 map[uint64]uint64
+	unconfirmedCount                 uint64
+	study                            studyAccount
 }
 
 type transaction struct {
@@ -126,10 +126,10 @@ type studyAccount struct {
 func newAccount(run *simulation.Simulation) *account {
 	account := &account{run: run, blobsByID: map[uint64][]byte{}, setsBySHA256: map[string][]byte{}}
 	for group := range account.groups {
-		account.groups[group].triesByDigest = map[string][]*transaction{}
 		account.groups[group].leaseDeadlinesMs = map[uint64]uint64{}
 		account.groups[group].study.commitsByRound = map[uint64]*transaction{}
 	}
+	account.triesByDigest = map[string][]*transaction{}
 	return account
 }
 

@@ -44,6 +44,9 @@ func (account *account) checkDecisionCommand(
 		}
 	} else if err := account.countRejection(command, result); err != nil {
 		return err
+	} else if opening := command.GetOpenTransaction().GetGranted(); opening != nil && group.transactions[opening.Sequence].state == stateGranted {
+		// The rejection of an opening aborts its granted number.
+		group.transactions[opening.Sequence].state = stateAborted
 	}
 	group.unconfirmedCount = queryMachine(machine, &statev1.GetDecisionStatistics{}).Statistics.UnsettledDecisionCount
 	return cmp.Or(account.checkUndecided(group, command, machine), group.study.checkGate(machine))
@@ -56,6 +59,8 @@ func (account *account) countRejection(command *statev1.DecisionCommand, result 
 		return fmt.Errorf("{%v} was rejected: %v", command, result.Error)
 	case command.GetAdmit() != nil && reason == apierror.Unavailable:
 		account.run.IncrementCounter("rejected/admit_omits_presumed_shard")
+	case command.GetOpenTransaction() != nil && reason == apierror.Unavailable && result.DecisionGroupCount > 0:
+		// growth.go counts a delegated key.
 	case reason == apierror.Unavailable:
 		account.run.IncrementCounter("rejected/blob_expired")
 	case reason == apierror.NotLeaseHolder:

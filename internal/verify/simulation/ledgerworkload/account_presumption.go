@@ -137,8 +137,8 @@ func (opened *transaction) checkAnswer(admitted []patient.Index) error {
 }
 
 // findOtherTry returns another sequence number of the same direct transaction that has a hold on shard, or nil.
-func (group *groupAccount) findOtherTry(shard uint32, opened *transaction) *transaction {
-	for _, other := range group.triesByDigest[opened.digest] {
+func (account *account) findOtherTry(shard uint32, opened *transaction) *transaction {
+	for _, other := range account.triesByDigest[opened.digest] {
 		if other != opened && other.holds[shard] != nil {
 			return other
 		}

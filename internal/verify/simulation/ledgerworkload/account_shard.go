@@ -123,15 +123,14 @@ func (account *account) applyReserveBatch(shard uint32, command *statev1.ShardCo
 
 func (account *account) applyReserve(shard uint32, command *statev1.Reserve, result *statev1.ShardResult) error {
 	opened := account.groups[command.Id.DecisionGroup].transactions[command.Id.Sequence]
-	group := &account.groups[command.Id.DecisionGroup]
 	if opened.digest == "" && len(command.TransactionDigest) > 0 {
 		opened.digest = string(command.TransactionDigest)
-		group.triesByDigest[opened.digest] = append(group.triesByDigest[opened.digest], opened)
+		account.triesByDigest[opened.digest] = append(account.triesByDigest[opened.digest], opened)
 	}
 	if opened.subject == nil {
 		opened.reservedUnits = command.CostUnits
 	}
-	otherTry := group.findOtherTry(shard, opened)
+	otherTry := account.findOtherTry(shard, opened)
 	switch {
 	case result.Error.GetReason() == apierror.Conflict && otherTry != nil && command.Speculative:
 		account.run.IncrementCounter("reserve/other_try_refused")

@@ -104,16 +104,20 @@ func (workload *workload) startTransaction(group uint32) {
 		open.TimeoutMs = decision.MaxTransactionTimeoutMs
 	}
 	coordinateTransaction := func() {
-		drawn, id := workload.drawProcess(group), sharding.MakeDecisionGroupID(group)
+		drawn := workload.drawProcess(group)
 		drawn.runTask(func(ctx context.Context) {
+			group, found := drawn.findTransactionGroup(ctx, group, open.Id)
+			if !found {
+				return
+			}
 			reserveTransaction := drawn.protocol.ReserveTransaction
 			// A ledger that has an archive has no node of version 2.
 			if workload.loss == nil && len(open.Shards) > 0 && run.DrawChance(0.4) {
 				reserveTransaction = drawn.reserveAsSecondVersion
 			} else if coordinator.IsSmall(open, cohort) && run.DrawChance(0.85) {
-				reserveTransaction = drawn.batcher.ReserveTransaction
+				reserveTransaction = drawn.reserveInBatch
 			}
-			reserved, err := reserveTransaction(ctx, id, proto.CloneOf(open), cohort)
+			reserved, err := reserveTransaction(ctx, sharding.MakeDecisionGroupID(group), proto.CloneOf(open), cohort)
 			if !workload.checkReservation(group, reserved, err) {
 				return
 			}
@@ -142,8 +146,13 @@ func (workload *workload) startTransaction(group uint32) {
 
 // readReservedTransaction reads a transaction whose caller has seen its admitted set.
 func (workload *workload) readReservedTransaction(group uint32, id *pomonav1.TransactionID) {
-	workload.startTask(group, func(ctx context.Context, protocol *coordinator.Protocol) {
-		outcome, err := protocol.GetTransaction(ctx, sharding.MakeDecisionGroupID(group), id)
+	drawn := workload.drawProcess(group)
+	drawn.runTask(func(ctx context.Context) {
+		group, found := drawn.findTransactionGroup(ctx, group, id)
+		if !found {
+			return
+		}
+		outcome, err := drawn.protocol.GetTransaction(ctx, sharding.MakeDecisionGroupID(group), id)
 		if outcome.GetState() == stateOpen || err != nil && !apierror.IsRetryable(err) {
 			workload.run.Fail(fmt.Errorf("reserved transaction {%v} reads {%v}, with error %q", id, outcome, fmt.Sprint(err)))
 		}

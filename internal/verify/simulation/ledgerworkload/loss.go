@@ -8,6 +8,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
 	"github.com/pomona-consortium/pomona/internal/verify/simulation"
@@ -72,14 +73,16 @@ type admissionID struct {
 type admission struct {
 	position   int
 	isAnswered bool
+	// patients is set for a hold.
+	patients []patient.Index
 }
 
 // listAdmissions returns one element for each transaction of which the result shows admitted patients.
 func (workload *lossWorkload) listAdmissions(groupID uint32, encodedCommand, encodedResult []byte) (admissions []*admission) {
-	addAdmission := func(opened *transaction) {
+	addAdmission := func(opened *transaction, patients []patient.Index) {
 		id := admissionID{groupID, opened}
 		if workload.admissionsByID[id] == nil {
-			workload.admissionsByID[id] = &admission{position: workload.commandCounts[groupID]}
+			workload.admissionsByID[id] = &admission{position: workload.commandCounts[groupID], patients: patients}
 		}
 		admissions = append(admissions, workload.admissionsByID[id])
 	}
@@ -87,13 +90,13 @@ func (workload *lossWorkload) listAdmissions(groupID uint32, encodedCommand, enc
 	case *statev1.ShardCommand:
 		for reserve, result := range iterateReserves(command, mustUnmarshal(encodedResult, &statev1.ShardResult{})) {
 			if len(result.AdmittedPatientSet) > 0 {
-				addAdmission(workload.account.groups[reserve.Id.DecisionGroup].transactions[reserve.Id.Sequence])
+				addAdmission(workload.account.groups[reserve.Id.DecisionGroup].transactions[reserve.Id.Sequence], decodeIndexes(result.AdmittedPatientSet))
 			}
 		}
 	case *statev1.DecisionCommand:
 		if result := mustUnmarshal(encodedResult, &statev1.DecisionResult{}); result.Error == nil &&
 			result.Outcome.GetState() == stateReserved && result.Outcome.GetTransaction() != nil {
-			addAdmission(workload.account.groups[groupID-shardCount].findTransaction(decision.MakeSubject(result.Outcome)))
+			addAdmission(workload.account.groups[groupID-shardCount].findTransaction(decision.MakeSubject(result.Outcome)), nil)
 		}
 	}
 	return admissions

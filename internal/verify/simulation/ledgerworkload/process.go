@@ -11,8 +11,10 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/verify/simulation"
 )
 
 // callTimeout stands for the deadline of a call's context.
@@ -26,8 +28,10 @@ var errTaskStopped = errors.New("the task is stopped")
 // at a time, so the seed determines the run.
 type process struct {
 	*workload
-	protocol   *coordinator.Protocol
-	batcher    *coordinator.Batcher
+	protocol *coordinator.Protocol
+	batcher  *coordinator.Batcher
+	// owners is set at its first use.
+	owners     *router.OwnerFinder
 	hasCrashed bool
 }
 
@@ -42,6 +46,9 @@ type taskKey struct{}
 func (workload *workload) newProcess() *process {
 	created := &process{workload: workload}
 	created.protocol = coordinator.NewProtocol(created, layout)
+	if workload.growth != nil {
+		created.protocol = coordinator.NewProtocol(created, firstLayout)
+	}
 	created.protocol.MaxAdmitBytes = workload.run.Random.IntN(100)
 	created.batcher = coordinator.NewBatcher(created.protocol, created)
 	return created
@@ -129,6 +136,9 @@ func (process *process) AddTask(task func()) {
 	process.run.Schedule(process.run.DrawDuration(0, 200*time.Millisecond), task)
 }
 
+// StartPacedCalls implements [coordinator.BatchEnvironment]. No simulated call is paced.
+func (*process) StartPacedCalls() {}
+
 // startCall calls done once, in a later event.
 func (process *process) startCall(call *router.Call, done func()) {
 	isDone := false
@@ -165,4 +175,19 @@ func (process *process) startCall(call *router.Call, done func()) {
 		return
 	}
 	process.runStep(sendRequest)
+}
+
+// reserveInBatch searches the replica with the shortest history, like a coordinator on a follower that lags. Unlike a
+// node, it uses the batcher for a transaction that it finds too.
+func (process *process) reserveInBatch(
+	ctx context.Context, id sharding.GroupID, open *statev1.OpenTransaction, cohort *coordinator.Cohort,
+) (*coordinator.Reservation, error) {
+	var searchedRecordCount uint64
+	process.run.ReadReplicas(shardCount+id.GetIndex(), func(_ simulation.ReplicaView, machine statestore.StateMachine) {
+		recordCount, found := versioned.Unwrap(machine).(*decision.Group).SearchTransaction(open.Id)
+		if !found && (searchedRecordCount == 0 || recordCount < searchedRecordCount) {
+			searchedRecordCount = recordCount
+		}
+	})
+	return process.batcher.ReserveTransaction(ctx, id, open, cohort, searchedRecordCount)
 }

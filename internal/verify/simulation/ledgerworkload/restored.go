@@ -118,6 +118,7 @@ func (restored *restoredLedger) compareExcess(isDiscarded func(*hold) bool) erro
 // continues on the restored one.
 func (restored *restoredLedger) checkPromises() error {
 	for _, check := range []func() error{
+		restored.checkOwners,
 		restored.checkAnswers, restored.checkShare, restored.checkStudies, restored.checkPersons, restored.checkTransactions,
 	} {
 		if err := check(); err != nil {
@@ -144,19 +145,27 @@ func (restored *restoredLedger) checkAnswers() error {
 	return nil
 }
 
-// checkShare requires that the charged share covers the answered admissions that the archive lacks: those of each shard, and
-// those of all decision groups together. A commit never waits, so each may become a charge. The check of the balances
+// checkShare requires that the charged share covers the answered admissions that the archive lacks: the holds on each patient, and
+// the admissions of all decision groups together. A commit never waits, so each may become a charge. The check of the balances
 // alone would rarely find a violation, because the holds that a restore charges in full hide it.
 func (restored *restoredLedger) checkShare() error {
 	for policyID, capacity := range capacityUnits {
 		var unitsByGroup [shardCount + 1]uint64
+		unitsByPatient := map[patient.Index]uint64{}
 		for id, made := range restored.admissionsByID {
-			if made.isAnswered && made.position > restored.restore.CommandCounts[id.groupID] {
-				unitsByGroup[min(id.groupID, shardCount)] += id.opened.reservedUnits[policyID]
+			if !made.isAnswered || made.position <= restored.restore.CommandCounts[id.groupID] {
+				continue
+			}
+			if id.groupID >= shardCount {
+				unitsByGroup[shardCount] += id.opened.reservedUnits[policyID]
+			}
+			for _, index := range made.patients {
+				unitsByPatient[index] += id.opened.reservedUnits[policyID]
+				unitsByGroup[id.groupID] = max(unitsByGroup[id.groupID], unitsByPatient[index])
 			}
 		}
 		if shareUnits := capacity * restored.restore.ChargedBillionths / archive.BillionthsPerShare; slices.Max(unitsByGroup[:]) > shareUnits {
-			return fmt.Errorf("the shards and then the decision groups have answered unarchived costs of %v under policy %d, and the share is %d",
+			return fmt.Errorf("each shard's most charged patient and then the decision groups have answered unarchived costs of %v under policy %d, and the share is %d",
 				unitsByGroup, policyID, shareUnits)
 		}
 	}
@@ -258,7 +267,11 @@ func (restored *restoredLedger) checkTransactions() error {
 		}
 	}
 	for group := range uint32(decisionGroupCount) {
-		open := &statev1.OpenTransaction{Id: &pomonav1.TransactionID{Key: "restored"}, CostUnits: []uint64{1, 1}, Shards: allShards, TimeoutMs: 1000}
+		key := "restored"
+		for grownLayout.HashName(key).GetIndex() != group {
+			key += "+"
+		}
+		open := &statev1.OpenTransaction{Id: &pomonav1.TransactionID{Key: key}, CostUnits: []uint64{1, 1}, Shards: allShards, TimeoutMs: 1000}
 		machine := restored.machines[sharding.MakeDecisionGroupID(group)]
 		opened := mustUnmarshal(machine.Apply(statestoretest.MarshalOperation(&statev1.DecisionCommand{}, open)), &statev1.DecisionResult{})
 		for _, shard := range allShards {

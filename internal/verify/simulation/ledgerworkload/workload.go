@@ -10,13 +10,16 @@
 // An account follows the committed commands of every group (account.go, account_shard.go
 // and account_decision.go). It computes each patient's balance without the state machines,
 // and compares after every command. In a run with an archive, it is also the reference for each restore (loss.go).
+// In growth.go, decision groups are added meanwhile.
 package ledgerworkload
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -62,6 +65,8 @@ type workload struct {
 	account *account
 	// loss is nil in a run without an archive.
 	loss *lossWorkload
+	// growth is nil unless decision groups are added.
+	growth *growth
 	// clientFaultProbability applies to each request and to each step between requests.
 	clientFaultProbability float64
 	lastID                 uint64
@@ -83,6 +88,9 @@ func (workload *workload) Start(run *simulation.Simulation) {
 	workload.run, workload.account = run, newAccount(run)
 	workload.clientFaultProbability = []float64{0.01, 0.04, 0.1}[run.Random.IntN(3)]
 	workload.startHospitals()
+	if workload.growth != nil {
+		workload.startGrowth()
+	}
 	for group := range uint32(decisionGroupCount) {
 		workload.startSettlement(group)
 		workload.startResearcher(group)
@@ -104,7 +112,11 @@ func (workload *workload) CheckCommand(groupID uint32, command, result []byte, m
 	if groupID < shardCount {
 		return workload.account.checkShardCommand(groupID, command, result, machine)
 	}
-	return workload.account.checkDecisionCommand(groupID-shardCount, command, result, machine)
+	return cmp.Or(
+		workload.growth.checkOwner(workload.run, groupID-shardCount,
+			mustUnmarshal(command, &statev1.DecisionCommand{}), mustUnmarshal(result, &statev1.DecisionResult{})),
+		workload.account.checkDecisionCommand(groupID-shardCount, command, result, machine),
+	)
 }
 
 // IsFinished requires new work to succeed in every group, and then all work to end.

@@ -1,0 +1,20 @@
+// Package hospital implements a hospital's commands: the agent, patients and budgets.
+package hospital
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/pomona-consortium/pomona/internal/cli/common"
+)
+
+type application struct{ *common.Application }
+
+// NewCommands returns this package's subcommands of pomona.
+func NewCommands(shared *common.Application) []*cobra.Command {
+	app := &application{shared}
+	return []*cobra.Command{
+		app.newAgentCommand(),
+		app.newBudgetCommand(),
+		app.newPatientsCommand(),
+	}
+}

@@ -77,8 +77,8 @@ func TestThirdVersionAggregatorGetsNoStudyWithAnEvaluationSum(t *testing.T) {
 	expectStudies(old, &pomonav1.RenewLeaseRequest{Incarnation: 1}, "plain")
 }
 
-// Version 3 refuses these fields, so it can neither run such a study nor join it.
-func TestThirdVersionGetsNoStatisticsStudy(t *testing.T) {
+// Versions 3 and 4 refuse these fields, so they can neither run such a study nor join it.
+func TestEarlierVersionsGetNoStatisticsStudy(t *testing.T) {
 	t.Parallel()
 	topology := smallTopology
 	topology.DecisionGroupCount = 1
@@ -90,18 +90,22 @@ func TestThirdVersionGetsNoStatisticsStudy(t *testing.T) {
 		Statistics: []*pomonav1.Statistic{{Function: pomonav1.StatisticFunction_STATISTIC_FUNCTION_COUNT}},
 	}}
 	for _, request := range []*pomonav1.CreateStudyRequest{described, counts} {
-		if spec := testutil.Must(studyspec.Parse(testutil.Must(f.researcher.CreateStudy(f.ctx, request)).Study.Spec)); spec.FormatVersion != 2 {
-			t.Errorf("study %s has format_version %d, expected 2", spec.Name, spec.FormatVersion)
+		if spec := testutil.Must(studyspec.Parse(testutil.Must(f.researcher.CreateStudy(f.ctx, request)).Study.Spec)); spec.FormatVersion != 3 {
+			t.Errorf("study %s has format_version %d, expected 3", spec.Name, spec.FormatVersion)
 		}
 	}
-	old := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "aggregator/old", clusterversion.Third))
-	if leased := testutil.Must(old.RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1})).Studies; len(leased) > 0 {
-		t.Errorf("an aggregator of version 3 gets %v, expected no study", leased)
-	}
-	old = pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "researcher/other", clusterversion.Third))
-	for _, study := range testutil.Must(old.ListStudies(f.ctx, &pomonav1.ListStudiesRequest{})).Studies {
-		if spec := testutil.Must(studyspec.Parse(study.Spec)); spec.FormatVersion != 0 || !strings.Contains(study.StateReason, "upgrade") {
-			t.Errorf("version 3 lists %v with state_reason %q, expected format_version 1 and a request to upgrade", spec, study.StateReason)
+	for version, expectedFormat := range map[uint32]uint32{clusterversion.Third: 0, clusterversion.Fourth: 2} {
+		old := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "aggregator/old", version))
+		if leased := testutil.Must(old.RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: uint64(version)})).Studies; len(leased) > 0 {
+			t.Errorf("an aggregator of version %d gets %v, expected no study", version, leased)
+		}
+		old = pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "researcher/other", version))
+		for _, study := range testutil.Must(old.ListStudies(f.ctx, &pomonav1.ListStudiesRequest{})).Studies {
+			spec := testutil.Must(studyspec.Parse(study.Spec))
+			if spec.FormatVersion != expectedFormat || !strings.Contains(study.StateReason, "upgrade") {
+				t.Errorf("version %d lists %v with state_reason %q, expected format_version %d and a request to upgrade",
+					version, spec, study.StateReason, expectedFormat)
+			}
 		}
 	}
 }

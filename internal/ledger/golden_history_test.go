@@ -47,6 +47,11 @@ func (f *fixture) recordPersonHistory(firstPosition int) {
 	declare(otherHospital, tokens[1], 30, true)
 	declare(f.hospital, tokens[2], capacityUnits, false)
 	declare(otherHospital, tokens[2], 9, false)
+	// Two hospitals share one value, and a third does so later.
+	declare(f.hospital, f.tokens[firstPosition+4], 20, true)
+	declare(otherHospital, f.tokens[firstPosition+4], 20, true)
+	declare(f.hospital, f.tokens[firstPosition+5], 21, true)
+	declare(f.NewClient("hospital/hospital-2/admin"), f.tokens[104], 20, true)
 	f.chargeTokens(fmt.Sprint("shared-", firstPosition), 1, tokens[0], tokens[1])
 	f.mergeTokens(tokens[0], tokens[1])
 	declare(f.hospital, tokens[1], 50, false)

@@ -211,7 +211,7 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 		archive, directory := testutil.Must(zip.OpenReader(path)), t.TempDir()
 		testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 		results := map[string]proto.Message{}
-		duplicateCount := map[string]uint64{"release-2-killed.zip": 4, "release-3-killed.zip": 4}[filepath.Base(path)]
+		duplicateCount := map[string]uint64{"release-2-killed.zip": 4, "release-3-killed.zip": 4, "release-4-killed.zip": 4}[filepath.Base(path)]
 		queries, keySpaces := queryDirectory(t, directory, 0)
 		// The first archive has only answers.
 		if filepath.Base(path) != "release-1.zip" {

@@ -41,7 +41,7 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	newClient := func(principal string, version uint32) pomonav1connect.LedgerServiceClient {
 		return pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, principal, version))
 	}
-	const refusal = "has version 1, but this ledger node has version 4"
+	const refusal = "has version 1, but this ledger node has version 5"
 	_, err := newClient("aggregator/old", 1).RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1})
 	checkError(t, err, apierror.Unavailable, refusal)
 	oldNode := peerv1connect.NewPeerServiceClient(dialAsVersion(t, f.Cluster, "ledger/2", 1))
@@ -51,7 +51,7 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 		"client/hospital-0/second": apierror.InvalidArgument, "operator/second": apierror.InvalidArgument,
 	} {
 		checkError(t, getError(newClient(principal, 2).GetLayout(f.ctx, &pomonav1.GetLayoutRequest{})), expectedReason,
-			principal+" has version 2, but this ledger node has version 4")
+			principal+" has version 2, but this ledger node has version 5")
 	}
 	checkError(t, getError(newClient("relay/hospital-0/old", 1).GetManifest(f.ctx, &pomonav1.GetManifestRequest{})), apierror.Unavailable, refusal)
 	testutil.Must(newClient("aggregator/third", 3).RenewLease(f.ctx, &pomonav1.RenewLeaseRequest{Incarnation: 1}))
@@ -64,16 +64,16 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 		versions[server.Principal] = server.Version
 	}
 	expected := map[string]uint32{
-		"cluster": 4, "node": 4, "aggregator/old": 1, "aggregator/second": 2, "aggregator/third": 3,
+		"cluster": 5, "node": 5, "aggregator/old": 1, "aggregator/second": 2, "aggregator/third": 3,
 		"relay/hospital-0/old": 1, "trustee/hospital-0/trustee-0": 2,
 	}
 	checkEqual(t, "versions", versions, expected)
 
-	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 5)
+	request, laterOperator := newPolicyRequest("later", capacityUnits), newClient("operator/admin", 6)
 	testutil.Must(laterOperator.CreatePolicy(f.ctx, request))
 	request.ProtoReflect().SetUnknown(unknownField)
 	_, err = laterOperator.CreatePolicy(f.ctx, request)
-	checkError(t, err, apierror.InvalidArgument, "version 5, and this ledger node has version 4: unknown field 99")
+	checkError(t, err, apierror.InvalidArgument, "version 6, and this ledger node has version 5: unknown field 99")
 }
 
 var unknownField = append(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
@@ -116,11 +116,11 @@ func setCachedClusterVersion(t *testing.T, cluster *ledgertest.Cluster, version 
 func TestDirectoryOfLaterClusterVersionIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.InitializeUnnamed(t, localcluster.Topology{LedgerNodeCount: 1})
-	setCachedClusterVersion(t, cluster, 5)
+	setCachedClusterVersion(t, cluster, 6)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	testutil.RequireErrorText(t, ledger.RunWithLogger(ctx, cluster.Configs[0], slog.New(slog.DiscardHandler)),
-		"is at cluster version 5, and this binary has version 4")
+		"is at cluster version 6, and this binary has version 5")
 }
 
 func TestClusterVersionAwaitsEveryNode(t *testing.T) {
@@ -168,7 +168,7 @@ func TestClusterVersionAwaitsEveryNode(t *testing.T) {
 			checkEqual(t, "ID of the first policy that was not refused", policy.Id, 0)
 			testutil.Must(cluster.NewClient("researcher/alice").CreateStudy(ctx, newStudyRequest("study", 10)))
 			status := testutil.Must(operator.GetStatus(ctx, &pomonav1.GetStatusRequest{}))
-			checkEqual(t, "cluster_version", status.ClusterVersion, 4)
+			checkEqual(t, "cluster_version", status.ClusterVersion, 5)
 			hasNode := slices.ContainsFunc(status.Nodes, func(node *pomonav1.NodeStatus) bool { return node.Id == 4 })
 			checkEqual(t, "whether node 4 is listed", hasNode, !isRemoved)
 		})

@@ -701,7 +701,7 @@ type UploadHeader struct {
 	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// A client may name only itself, and a relay only its hospital's clients.
 	Contributors []*Contributor `protobuf:"bytes,2,rep,name=contributors,proto3" json:"contributors,omitempty"`
-	// The JoinResponse's upload_bit_width, or 32. Zero means 32.
+	// The JoinResponse's upload_bit_width, or a wider one. Zero means 32.
 	BitWidth      uint32 `protobuf:"varint,3,opt,name=bit_width,json=bitWidth,proto3" json:"bit_width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

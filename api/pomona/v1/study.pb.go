@@ -233,7 +233,7 @@ type StudySpec struct {
 	// Zero means 1. Set 2 with evaluation, as the command line and the Go library
 	// do. In version 1 an evaluation is part of a vector of the model's length,
 	// has the training rounds' noise and sampling rate, and gives no intervals.
-	// The fields below need 2, which is their default.
+	// The fields below need 3, which is their default.
 	FormatVersion uint32 `protobuf:"varint,19,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The study's purpose, for the hospitals that review it.
 	Description string    `protobuf:"bytes,20,opt,name=description,proto3" json:"description,omitempty"`
@@ -1307,7 +1307,7 @@ type CreateStudyRequest struct {
 	MaxDeniedFraction float64 `protobuf:"fixed64,91,opt,name=max_denied_fraction,json=maxDeniedFraction,proto3" json:"max_denied_fraction,omitempty"`
 	// Optional: the start of initial_weights, from StageInitialWeights.
 	StagedInitialWeights *StagedPrefix `protobuf:"bytes,3,opt,name=staged_initial_weights,json=stagedInitialWeights,proto3" json:"staged_initial_weights,omitempty"`
-	// Optional. It is outside the hash, and needs cluster version 4.
+	// Optional. It is outside the hash, and needs cluster version 5.
 	Tuning *Tuning `protobuf:"bytes,110,opt,name=tuning,proto3" json:"tuning,omitempty"`
 	// The file that the specification's code names, of at most 4 MiB.
 	Bundle        []byte `protobuf:"bytes,40,opt,name=bundle,proto3" json:"bundle,omitempty"`

@@ -205,7 +205,7 @@ func createStudy(ctx context.Context, session *common.Session, file *studyfile.F
 		request.MaxDeniedFraction = cmp.Or(request.MaxDeniedFraction, studyfile.DefaultMaxDeniedFraction)
 	} else if file.Tuning != nil {
 		// A node of version 3 would ignore the field.
-		return nil, errors.New("[tuning] needs cluster version 4: the operator must upgrade every ledger node")
+		return nil, errors.New("[tuning] needs cluster version 5: the operator must upgrade every ledger node")
 	}
 	response, err := session.CreateStudy(ctx, request)
 	if apierror.GetReason(err) != apierror.Conflict {

@@ -91,7 +91,9 @@ func (coordinator *Coordinator) ReserveDirectTransaction(
 		// A retry that reserves first is correct too, but its holds could deny other transactions until they are released.
 		coordinator.router.ReadReplica(id, func(machine statestore.StateMachine) {
 			recordCount, found := versioned.Unwrap(machine).(*decision.Group).SearchTransaction(open.Id)
-			searchedRecordCount, isNew = recordCount, !found
+			if isNew = !found; clusterVersion >= clusterversion.Fifth {
+				searchedRecordCount = recordCount
+			}
 		})
 	}
 	if !isNew {

@@ -72,7 +72,7 @@ func StageValues(ctx context.Context, sendPart SendPartFunc, values ...[]byte) (
 }
 
 // stageLargeValues is StageValues for the values of a request. Every prefix is nil if they are small, or if they fit one message
-// and the ledger refuses parts, as it does below cluster version 4.
+// and the ledger refuses parts, as it does below cluster version 5.
 func stageLargeValues(ctx context.Context, sendPart SendPartFunc, values ...[]byte) ([]*pomonav1.StagedPrefix, error) {
 	totalBytes := 0
 	for _, value := range values {
@@ -83,7 +83,7 @@ func stageLargeValues(ctx context.Context, sendPart SendPartFunc, values ...[]by
 		if err == nil || apierror.IsRetryable(err) {
 			return prefixes, err
 		} else if totalBytes > transport.MaxMessageBytes {
-			return nil, fmt.Errorf("send %d bytes in parts, which needs version 4 on every ledger node: %w", totalBytes, err)
+			return nil, fmt.Errorf("send %d bytes in parts, which needs version 5 on every ledger node: %w", totalBytes, err)
 		}
 	}
 	return make([]*pomonav1.StagedPrefix, len(values)), nil

@@ -16,7 +16,7 @@ func TestLedgerOfFirstVersionGetsNoCallThatItWouldMisread(t *testing.T) {
 		_, enrollmentErr := client.EnrollPatients(ctx, &pomonav1.EnrollPatientsRequest{})
 		_, mergeErr := client.MergePatients(ctx, &pomonav1.MergePatientsRequest{})
 		for _, err := range []error{policyErr, enrollmentErr, mergeErr} {
-			testutil.RequireErrorText(t, err, "the ledger has version 1, but this program has version 4")
+			testutil.RequireErrorText(t, err, "the ledger has version 1, but this program has version 5")
 		}
 	})
 }

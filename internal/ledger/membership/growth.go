@@ -38,8 +38,8 @@ func (manager *Manager) AddDecisionGroups(
 		return &pomonav1.AddDecisionGroupsResponse{PlacementVersion: current.Version}, nil
 	case groupCount > config.MaxDecisionGroupCount:
 		return nil, apierror.New(apierror.InvalidArgument, "decision_group_count is %d, expected at most %d", groupCount, config.MaxDecisionGroupCount)
-	case current.ClusterVersion < clusterversion.Fourth:
-		return nil, apierror.New(apierror.Conflict, "the cluster version is %d, and groups are added from version 4: upgrade every ledger node",
+	case current.ClusterVersion < clusterversion.Fifth:
+		return nil, apierror.New(apierror.Conflict, "the cluster version is %d, and groups are added from version 5: upgrade every ledger node",
 			current.ClusterVersion)
 	case current.Archive.GetVersion() == 0:
 		// A new or restored ledger adds them within seconds.
@@ -75,7 +75,7 @@ func (manager *Manager) checkServers(ctx context.Context, added []*statev1.Group
 	}
 	for _, description := range descriptions {
 		for _, caller := range description.Callers {
-			if strings.HasPrefix(caller.Principal, string(identity.RoleAggregator)+"/") && caller.Version < clusterversion.Fourth &&
+			if strings.HasPrefix(caller.Principal, string(identity.RoleAggregator)+"/") && caller.Version < clusterversion.Fifth &&
 				time.Duration(caller.AgeMs)*time.Millisecond < runningServerAge {
 				return apierror.New(apierror.Conflict, "%s has version %d, which would not learn of the added groups: upgrade it first",
 					caller.Principal, caller.Version)

@@ -43,8 +43,8 @@ func (manager *Manager) runPlanner(ctx context.Context, _ sharding.GroupID, _ ui
 // planNextCommand returns nil if the placement must not change now.
 func (manager *Manager) planNextCommand(ctx context.Context, current *statev1.Placement, outages placement.Outages) *statev1.CatalogCommand {
 	if current.Rebalancing {
-		// A node of version 3 could not apply the sets.
-		if sets := placement.PlanReplicaSets(current, outages); sets != nil && current.ClusterVersion >= clusterversion.Fourth {
+		// A node of version 4 could not apply the sets.
+		if sets := placement.PlanReplicaSets(current, outages); sets != nil && current.ClusterVersion >= clusterversion.Fifth {
 			command := newPlanCommand(current, nil)
 			command.GetApplyPlan().ReplicaSets = sets
 			return command

@@ -12,14 +12,14 @@ import (
 )
 
 // stageBundle returns nil for a study without code.
-func (service *Service) stageBundle(staging *coordinator.Staging, spec *studyspec.Spec, encoded []byte) (*statev1.Blob, error) {
+func stageBundle(staging *coordinator.Staging, spec *studyspec.Spec, encoded []byte) (*statev1.Blob, error) {
 	if len(spec.GetCode().GetBundleSha256()) == 0 {
 		return nil, checkLength("bundle of a specification without code", len(encoded), 0, 0)
 	}
 	if _, err := bundle.Parse(encoded, spec.GetCode().GetBundleSha256()); err != nil {
 		return nil, asInvalidArgument(err)
 	}
-	return staging.AddBlob(encoded), service.requireFourthVersion("a bundle")
+	return staging.AddBlob(encoded), nil
 }
 
 // GetBundle implements LedgerService.

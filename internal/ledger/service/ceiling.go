@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
@@ -37,7 +38,7 @@ func (service *Service) UpdatePolicy(
 		Name: request.Name, MaxAllowanceShare: request.MaxAllowanceShare, RequestId: cmp.Or(request.RequestId, rand.Uint64()),
 		UnlockPerYear: request.UnlockPerYear, TransactionFloor: request.TransactionFloor,
 	}
-	if err := service.requireFourthVersion("unlock_per_year or transaction_floor"); err == nil {
+	if err := service.requireVersion(clusterversion.Fourth, "unlock_per_year or transaction_floor"); err == nil {
 		update.Caller = describeCaller(ctx)
 	} else if update.UnlockPerYear != nil || update.TransactionFloor != nil {
 		return nil, err

@@ -24,15 +24,6 @@ const (
 	maxProjectShare = 1000
 )
 
-// requireFourthVersion returns an error that names feature until the cluster has that version.
-func (service *Service) requireFourthVersion(feature string) error {
-	if version := service.members.Placements.GetClusterVersion(); version < clusterversion.Fourth {
-		return apierror.New(apierror.Unavailable, "%s needs cluster version %d, and the cluster has version %d: upgrade every ledger node",
-			feature, clusterversion.Fourth, version)
-	}
-	return nil
-}
-
 // validatePrincipal accepts the principals who can own a study.
 func validatePrincipal(field, text string) error {
 	if principal, err := identity.ParsePrincipal(text); err != nil || principal.Role != researcher && principal.Role != operator {
@@ -62,7 +53,7 @@ func (service *Service) makeProjectSettings(name string, owners []string, share 
 		err = cmp.Or(err, apierror.New(apierror.InvalidArgument, "name %q is a personal project, which takes no owners and is never created", name))
 	}
 	settings := &statev1.ProjectSettings{Name: name, Owners: slices.Compact(slices.Sorted(slices.Values(owners))), Share: share}
-	return settings, cmp.Or(err, service.requireFourthVersion("a project"))
+	return settings, cmp.Or(err, service.requireVersion(clusterversion.Fourth, "a project"))
 }
 
 func (service *Service) proposeForProject(ctx context.Context, command *statev1.ProjectCommand) (*pomonav1.Project, error) {
@@ -108,7 +99,7 @@ func (service *Service) UpdateProject(ctx context.Context, request *pomonav1.Upd
 }
 
 func (service *Service) queryProjects(ctx context.Context, query *statev1.CatalogQuery) (*statev1.ProjectResult, error) {
-	if err := service.requireFourthVersion("a project"); err != nil {
+	if err := service.requireVersion(clusterversion.Fourth, "a project"); err != nil {
 		return nil, err
 	}
 	result, err := service.router.QueryCatalog(router.WithLargeResult(ctx), query)

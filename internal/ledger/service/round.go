@@ -89,6 +89,7 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 		renewal.LacksEvaluationSum, renewal.Request.ListsPeers = isThirdVersionCaller(ctx), !isThirdVersionCaller(ctx)
 		renewal.Request.StoppedIncarnations, renewal.Request.AwaitsClient = request.StoppedIncarnations, request.AwaitsClient
 	}
+	renewal.HasFifthVersion = service.sharesFifthVersion(ctx)
 	result, err := service.router.ProposeDecision(ctx, sharding.MakeDecisionGroupID(request.DecisionGroup),
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}})
 	return &pomonav1.RenewLeaseResponse{
@@ -337,9 +338,9 @@ func (service *Service) GetCommittedRound(
 		return nil, err
 	}
 	query := &statev1.GetCommittedRound{Request: request}
-	// Version 3 knows no ranges, and has no study whose sum needs them.
+	// Versions 3 and 4 know no ranges, and have no study whose sum needs them.
 	rangeBytes := uint64(decision.MaxBlobSize)
-	if !isThirdVersionCaller(ctx) && service.members.Placements.GetClusterVersion() >= clusterversion.Fourth {
+	if service.sharesFifthVersion(ctx) {
 		rangeBytes = selectSumRangeBytes(request)
 	}
 	if hasRole(ctx, trustee) {
@@ -368,8 +369,8 @@ func (service *Service) GetCommittedRound(
 			return committed, nil
 		}
 	}
-	// An aggregator of version 3 reads only whole words.
-	if sum, err := study.parseMaskedSum(request.Round, committed.SealedSum.MaskedSum); err == nil && isThirdVersionCaller(ctx) {
+	// An earlier aggregator does not read every width.
+	if sum, err := study.parseMaskedSum(request.Round, committed.SealedSum.MaskedSum); err == nil && !service.sharesFifthVersion(ctx) {
 		committed.SealedSum.MaskedSum = sum.Widen().Bytes
 	}
 	if result, err = service.getOutcome(ctx, study.group, decision.MakeAttemptSubject(committed.Attempt)); err != nil {

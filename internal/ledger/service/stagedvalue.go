@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
@@ -60,7 +61,7 @@ func (service *Service) StageInitialWeights(
 func (service *Service) stagePart(
 	ctx context.Context, group sharding.GroupID, staging *coordinator.Staging, part *pomonav1.ValuePart, maxSizeBytes uint64,
 ) error {
-	if err := service.requireFourthVersion("a value in parts"); err != nil {
+	if err := service.requireVersion(clusterversion.Fifth, "a value in parts"); err != nil {
 		// The caller sends the value whole, instead of retrying.
 		return apierror.New(apierror.InvalidArgument, "%s", apierror.GetDetail(err).GetMessage())
 	}

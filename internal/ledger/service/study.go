@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
@@ -91,6 +92,11 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 	if err != nil {
 		return nil, asInvalidArgument(err)
 	}
+	if spec.GetFormatVersion() >= studyspec.ThirdFormatVersion {
+		if err := service.requireVersion(clusterversion.Fifth, "a study with "+studyspec.ThirdFormatFields); err != nil {
+			return nil, err
+		}
+	}
 	if spec.IsStatistics() && len(request.InitialWeights) == 0 {
 		request.InitialWeights = studyspec.GetPlaceholderModel().EncodeSafetensors()
 	}
@@ -112,9 +118,9 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 		InitialWeights:       weights.addToStaging(ctx, staging),
 		AllowNoisyRounds:     request.AllowNoisyRounds,
 		InitialWeightsSha256: spec.GetInitialWeightsSha256(),
-		HasSecondFormat:      spec.GetFormatVersion() >= studyspec.SecondFormatVersion,
+		HasThirdFormat:       spec.GetFormatVersion() >= studyspec.ThirdFormatVersion,
 	}
-	if create.Bundle, err = service.stageBundle(staging, spec, request.Bundle); err != nil {
+	if create.Bundle, err = stageBundle(staging, spec, request.Bundle); err != nil {
 		return nil, err
 	}
 	if evaluation.HasOwnSum(spec.StudySpec) {
@@ -171,7 +177,7 @@ func (service *Service) convertDeniedFraction(fraction float64) (percent uint32,
 	if percent, err = studyspec.ConvertDeniedFraction(fraction); percent == 0 {
 		return 0, asInvalidArgument(err)
 	}
-	return percent, service.requireFourthVersion("max_denied_fraction")
+	return percent, service.requireVersion(clusterversion.Fourth, "max_denied_fraction")
 }
 
 // GetStudy implements LedgerService.

@@ -32,7 +32,7 @@ func (service *Service) reconcileGrants(ctx context.Context) {
 func (service *Service) createWithGrant(
 	ctx context.Context, spec *studyspec.Spec, project string, policies []*pomonav1.Policy, create func(*statev1.StudyGrant) error,
 ) error {
-	if err := service.requireFourthVersion("project"); err != nil && project != "" {
+	if err := service.requireVersion(clusterversion.Fourth, "project"); err != nil && project != "" {
 		return err
 	} else if err != nil {
 		return create(nil)

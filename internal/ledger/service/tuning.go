@@ -7,6 +7,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
@@ -36,5 +37,5 @@ func (service *Service) convertTuning(spec *studyspec.Spec, tuning *pomonav1.Tun
 	if err := spec.ValidateTuning(tuning); err != nil {
 		return nil, asInvalidArgument(err)
 	}
-	return spec.CompleteTuning(tuning), service.requireFourthVersion("tuning")
+	return spec.CompleteTuning(tuning), service.requireVersion(clusterversion.Fifth, "tuning")
 }

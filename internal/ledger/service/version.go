@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
@@ -35,24 +36,42 @@ func checkKnownFields(ctx context.Context, request any) error {
 	return nil
 }
 
+// requireVersion returns an error that names feature until the cluster has minVersion.
+func (service *Service) requireVersion(minVersion uint32, feature string) error {
+	if version := service.members.Placements.GetClusterVersion(); version < minVersion {
+		return apierror.New(apierror.Unavailable, "%s needs cluster version %d, and the cluster has version %d: upgrade every ledger node",
+			feature, minVersion, version)
+	}
+	return nil
+}
+
+// sharesFifthVersion reports whether both the caller and the cluster have version 5.
+func (service *Service) sharesFifthVersion(ctx context.Context) bool {
+	return min(transport.GetCallerVersion(ctx), service.members.Placements.GetClusterVersion()) >= clusterversion.Fifth
+}
+
 func isThirdVersionCaller(ctx context.Context) bool {
 	return transport.GetCallerVersion(ctx) == clusterversion.Third
 }
 
-// adaptListedStudy removes the fields of format_version 2, which the caller cannot parse, because version 3 fails a whole list
-// over one such study. The result has another hash, so it cannot be approved: agents use GetStudy, which returns the stored bytes.
+// maxFormatsByCallerVersion has the latest format_version of a study that each earlier release parses.
+var maxFormatsByCallerVersion = map[uint32]uint32{clusterversion.Third: 1, clusterversion.Fourth: evaluation.FormatVersion}
+
+// adaptListedStudy removes the fields of a format_version that the caller cannot parse, because it fails a whole list over
+// one such study. The result has another hash, so it cannot be approved: agents use GetStudy, which returns the stored bytes.
 func adaptListedStudy(ctx context.Context, study *pomonav1.Study) error {
-	if !isThirdVersionCaller(ctx) {
+	maxFormatVersion, isEarlierRelease := maxFormatsByCallerVersion[transport.GetCallerVersion(ctx)]
+	if !isEarlierRelease {
 		return nil
 	}
 	spec := &pomonav1.StudySpec{}
 	err := proto.Unmarshal(study.Spec, spec)
-	if err != nil || spec.FormatVersion < studyspec.SecondFormatVersion {
+	if err != nil || spec.FormatVersion <= maxFormatVersion {
 		return err
 	}
-	studyspec.RemoveSecondFormatFields(spec)
+	studyspec.RemoveLaterFormatFields(spec, maxFormatVersion)
 	study.Spec, err = proto.Marshal(spec)
-	study.StateReason = strings.TrimPrefix(study.StateReason+"; upgrade to version 4 to read this study's settings and its real hash", "; ")
+	study.StateReason = strings.TrimPrefix(study.StateReason+"; upgrade this program to read this study's settings and its real hash", "; ")
 	return err
 }
 

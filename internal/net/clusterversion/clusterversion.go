@@ -4,6 +4,7 @@
 //   - 2: log commands are the ledger's own messages, and a replica stops at an unknown field.
 //   - 3: the state machines' logic depends on the version that their group has entered.
 //   - 4: prior spend has IDs, and committed entries are archived.
+//   - 5: decision groups can be added, and a study can have statistics, a bundle and a tuning.
 //
 // docs/formats.md says how to add a version.
 package clusterversion
@@ -15,8 +16,10 @@ const (
 	Third uint32 = 3
 	// Fourth is the version at which a group changes from the logic of version 3.
 	Fourth uint32 = 4
+	// Fifth is the version at which a group changes from the logic of version 4.
+	Fifth uint32 = 5
 	// Current is the version of this binary, and the highest that it supports.
-	Current = Fourth
+	Current = Fifth
 	// MinCompatible is the lowest version of a process that this binary works with, and of a group to which it
 	// proposes anything but maintenance. The data of every version still opens.
 	MinCompatible = Third

@@ -31,7 +31,7 @@ const (
 	frameHeartbeats
 	// frameSpreadLevel holds [Load.SpreadLevel].
 	frameSpreadLevel
-	// frameCatchingUp has no payload, and stands for [Load.IsCatchingUp].
+	// The kinds below need cluster version 5. frameCatchingUp has no payload, and stands for [Load.IsCatchingUp].
 	frameCatchingUp
 	// frameSteal holds [Load.StealPercent].
 	frameSteal

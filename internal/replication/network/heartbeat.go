@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
@@ -114,7 +113,7 @@ func (network *Network) GetHighestSpreadLevel() (level int) {
 	return level
 }
 
-// hasFourthVersion reports whether every peer can read the frames of cluster version 4.
-func (network *Network) hasFourthVersion() bool {
-	return network.config.GetClusterVersion != nil && network.config.GetClusterVersion() >= clusterversion.Fourth
+// hasVersion reports whether every peer can read the frames of a cluster version.
+func (network *Network) hasVersion(version uint32) bool {
+	return network.config.GetClusterVersion != nil && network.config.GetClusterVersion() >= version
 }

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
@@ -135,7 +136,7 @@ func (network *Network) Send(message *wire.Message) {
 	} else if message.IsBulk {
 		sender = peer.bulk
 	}
-	if !isHeartbeat(message) || !network.hasFourthVersion() {
+	if !isHeartbeat(message) || !network.hasVersion(clusterversion.Fourth) {
 		network.enqueueFrame(sender, frame{kind: frameMessage, message: message})
 	} else if sender.enqueueHeartbeat(message) {
 		network.sentMessageCount.Add(1)
@@ -197,7 +198,7 @@ func (network *Network) GetSentMessageCount() uint64 { return network.sentMessag
 // SendPings queues a ping for each peer until the next Flush, so that it shares the write of the heartbeats. It also tells
 // the peers this node's load.
 func (network *Network) SendPings(load Load) {
-	sendsLoad := load != Load{} && network.hasFourthVersion()
+	sendsLevel, sendsLoad := network.hasVersion(clusterversion.Fourth), network.hasVersion(clusterversion.Fifth)
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	for nodeID, peer := range network.peers {
@@ -207,7 +208,7 @@ func (network *Network) SendPings(load Load) {
 			continue
 		}
 		network.enqueueFrame(peer.control, frame{kind: framePing, timestamp: time.Since(network.startTime)})
-		if sendsLoad && load.SpreadLevel > 0 {
+		if sendsLevel && load.SpreadLevel > 0 {
 			network.enqueueFrame(peer.control, frame{kind: frameSpreadLevel, spreadLevel: load.SpreadLevel})
 		}
 		if sendsLoad && load.IsCatchingUp {

@@ -166,7 +166,7 @@ func TestHeartbeatsOfAllGroupsAreOneMessageFromVersion4(t *testing.T) {
 
 func TestSpreadLevelReachesThePeer(t *testing.T) {
 	config := startReceiver(t, nil, nil)
-	config.GetClusterVersion = func() uint32 { return 4 }
+	config.GetClusterVersion = func() uint32 { return 5 }
 	receiver := New(Config{NodeID: 2, DeploymentID: "test", AuthenticatePeer: func(*http.Request) (uint64, error) { return 1, nil },
 		ResolveAddress: func(uint64) (string, bool) { return "", false }, Logger: config.Logger})
 	server := httptest.NewServer(receiver)

@@ -68,8 +68,8 @@ func TestStatisticsFileGetsDefaults(t *testing.T) {
 		`{statistics.6 { function = "kaplan_meier", name = "kaplan_meier(days, died)", weight = 4, column = "days", event = "died", bounds = [0, 365], step = 5 }} ` +
 		`{statistics.7 { function = "covariance", name = "covariance(age, log(stay))", weight = 4, columns = ["age", "log(stay)"], ` +
 		`per_patient = "first", bounds = [[0, 100], [0, 4]], centers = [70, 0], scales = [50, 2], max_norm = 3 }}]`
-	if settings := fmt.Sprint(ListSettings(spec.StudySpec)); settings != expected || spec.GetFormatVersion() != 2 {
-		t.Errorf("format_version %d, settings\n%s\nexpected 2,\n%s", spec.GetFormatVersion(), settings, expected)
+	if settings := fmt.Sprint(ListSettings(spec.StudySpec)); settings != expected || spec.GetFormatVersion() != 3 {
+		t.Errorf("format_version %d, settings\n%s\nexpected 3,\n%s", spec.GetFormatVersion(), settings, expected)
 	}
 	// The command line sends the completed specification, to which the ledger applies the defaults again.
 	if testutil.Must(studyspec.New(spec.StudySpec)).Hash != spec.Hash {
@@ -169,7 +169,7 @@ func TestSpecificationRefusesUnusedSettings(t *testing.T) {
 		"takes no initial weights, clip_norm":  func(spec *pomonav1.StudySpec) { spec.ClipNorm = 0.5 },
 		"sampling_rate, optimizer":             func(spec *pomonav1.StudySpec) { spec.SamplingRate = 0.5 },
 		"statistics need [data]":               func(spec *pomonav1.StudySpec) { spec.Data = nil },
-		"format_version is 1, expected 2":      func(spec *pomonav1.StudySpec) { spec.FormatVersion = 1 },
+		"format_version is 1, expected 3":      func(spec *pomonav1.StudySpec) { spec.FormatVersion = 1 },
 		"function is 9":                        func(spec *pomonav1.StudySpec) { spec.Statistics[1].Function = 9 },
 		"statistics.columns has 2 bytes": func(spec *pomonav1.StudySpec) {
 			spec.Statistics[0].Columns[0].ProtoReflect().SetUnknown([]byte{120, 1})

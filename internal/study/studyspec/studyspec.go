@@ -91,8 +91,9 @@ func ApplyDefaults(message *pomonav1.StudySpec) *pomonav1.StudySpec {
 	spec := &pomonav1.StudySpec{}
 	proto.Merge(spec, message)
 	slices.SortStableFunc(spec.Tensors, func(a, b *pomonav1.TensorSpec) int { return cmp.Compare(a.GetName(), b.GetName()) })
-	if hasSecondFormatFields(spec) {
-		spec.FormatVersion = cmp.Or(spec.FormatVersion, SecondFormatVersion)
+	// Format 3 only adds fields to format 2, which a caller selects for an evaluation.
+	if hasThirdFormatFields(spec) && (spec.FormatVersion == 0 || spec.FormatVersion == evaluation.FormatVersion) {
+		spec.FormatVersion = ThirdFormatVersion
 	}
 	if len(spec.Statistics) > 0 {
 		applyStatisticsDefaults(spec)
@@ -130,8 +131,8 @@ func ApplyDefaults(message *pomonav1.StudySpec) *pomonav1.StudySpec {
 	return spec
 }
 
-// hasSecondFormatFields reports whether spec has a field that format_version 1 lacks.
-func hasSecondFormatFields(spec *pomonav1.StudySpec) bool {
+// hasThirdFormatFields reports whether spec has a field that format_version 2 lacks.
+func hasThirdFormatFields(spec *pomonav1.StudySpec) bool {
 	return spec.Description != "" || spec.Data != nil || spec.Code != nil || len(spec.Statistics) > 0 || spec.MinClientCount != 0 ||
 		hasLargeModel(spec)
 }
@@ -142,9 +143,12 @@ func hasLargeModel(spec *pomonav1.StudySpec) bool {
 	return parameterCount > maxFirstFormatParameterCount
 }
 
-// RemoveSecondFormatFields makes spec one that version 3 can parse. It then has another meaning, and another hash.
-func RemoveSecondFormatFields(spec *pomonav1.StudySpec) {
-	spec.FormatVersion, spec.Evaluation, spec.Description, spec.Data, spec.Code, spec.Statistics, spec.MinClientCount = 0, nil, "", nil, nil, nil, 0
+// RemoveLaterFormatFields makes spec one of formatVersion, which is 1 or 2. It then has another meaning, and another hash.
+func RemoveLaterFormatFields(spec *pomonav1.StudySpec, formatVersion uint32) {
+	spec.FormatVersion, spec.Description, spec.Data, spec.Code, spec.Statistics, spec.MinClientCount = formatVersion, "", nil, nil, nil, 0
+	if formatVersion < evaluation.FormatVersion {
+		spec.FormatVersion, spec.Evaluation = 0, nil
+	}
 	if hasLargeModel(spec) {
 		spec.Tensors = []*pomonav1.TensorSpec{{Name: "omitted"}}
 	}

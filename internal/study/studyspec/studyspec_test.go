@@ -96,7 +96,7 @@ func TestErrorsNameTheFieldAndItsValue(t *testing.T) {
 		"upload_timeout is 3s":                  func(spec *message) { spec.UploadTimeout = durationpb.New(3 * time.Second) },
 		"learning_rate is 0":                    func(spec *message) { spec.Optimizer = nil },
 		"retained_version_count is 1001":        func(spec *message) { spec.RetainedVersionCount = 1001 },
-		"format_version is 3, expected at most": func(spec *message) { spec.FormatVersion = 3 },
+		"format_version is 4, expected at most": func(spec *message) { spec.FormatVersion = 4 },
 		"fields that this version does not def": func(spec *message) { spec.ProtoReflect().SetUnknown([]byte{0xf8, 0x07, 1}) },
 	} {
 		definition := newMessage()
@@ -162,17 +162,17 @@ func TestOnlyNewStudiesNeedACohortOfThree(t *testing.T) {
 	}
 }
 
-func TestLargeModelHasTheSecondFormat(t *testing.T) {
-	for parameterCount, isSecond := range map[uint64]bool{maxFirstFormatParameterCount: false, maxFirstFormatParameterCount + 1: true} {
+func TestLargeModelHasTheThirdFormat(t *testing.T) {
+	for parameterCount, isThird := range map[uint64]bool{maxFirstFormatParameterCount: false, maxFirstFormatParameterCount + 1: true} {
 		message := newMessage()
 		message.Tensors = []*pomonav1.TensorSpec{{Name: "weight", Shape: []uint64{parameterCount}}}
 		spec := newSpec(t, message)
-		if version := spec.GetFormatVersion(); (version == SecondFormatVersion) != isSecond {
+		if version := spec.GetFormatVersion(); (version == ThirdFormatVersion) != isThird {
 			t.Errorf("format_version is %d with %d parameters", version, parameterCount)
 		}
-		RemoveSecondFormatFields(spec.StudySpec)
+		RemoveLaterFormatFields(spec.StudySpec, 2)
 		if reduced := newSpec(t, spec.StudySpec); reduced.ParameterCount > maxFirstFormatParameterCount {
-			t.Errorf("version 3 would list %d parameters", reduced.ParameterCount)
+			t.Errorf("version 4 would list %d parameters", reduced.ParameterCount)
 		}
 	}
 }

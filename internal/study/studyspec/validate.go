@@ -18,8 +18,11 @@ import (
 	"github.com/pomona-consortium/pomona/internal/study/model"
 )
 
-// SecondFormatVersion is the latest meaning of a specification's fields. Every process of version 3 refuses such a study.
-const SecondFormatVersion = evaluation.FormatVersion
+// ThirdFormatVersion is the latest meaning of a specification's fields. Every process below version 5 refuses such a study.
+const ThirdFormatVersion = 3
+
+// ThirdFormatFields names what only a specification of ThirdFormatVersion may have.
+const ThirdFormatFields = "description, data, code, statistics, min_client_count or over 8388608 parameters"
 
 // Limits of a study.
 const (
@@ -27,7 +30,7 @@ const (
 	MaxParameterCount = 1 << 25
 	// MaxWeightsBytes holds MaxParameterCount float32 values and the largest header.
 	MaxWeightsBytes = 4*MaxParameterCount + 8<<20 + 8
-	// maxFirstFormatParameterCount is the limit of version 3.
+	// maxFirstFormatParameterCount is the limit of versions 3 and 4.
 	maxFirstFormatParameterCount = 1 << 23
 	// MinClientCount follows from the three hospitals that a round requires.
 	MinClientCount          = 3
@@ -76,11 +79,10 @@ func countParameters(tensors []*pomonav1.TensorSpec) (int, error) {
 }
 
 func (spec *Spec) validateFields() error {
-	if version := spec.GetFormatVersion(); version > SecondFormatVersion {
-		return fmt.Errorf("format_version is %d, expected at most %d: upgrade this program", version, SecondFormatVersion)
-	} else if version < SecondFormatVersion && hasSecondFormatFields(spec.StudySpec) {
-		return fmt.Errorf("format_version is %d, expected %d with description, data, code, statistics, min_client_count or over %d parameters",
-			version, SecondFormatVersion, maxFirstFormatParameterCount)
+	if version := spec.GetFormatVersion(); version > ThirdFormatVersion {
+		return fmt.Errorf("format_version is %d, expected at most %d: upgrade this program", version, ThirdFormatVersion)
+	} else if version < ThirdFormatVersion && hasThirdFormatFields(spec.StudySpec) {
+		return fmt.Errorf("format_version is %d, expected %d with %s", version, ThirdFormatVersion, ThirdFormatFields)
 	}
 	if spec.IsStatistics() {
 		if err := spec.parseStatistics(); err != nil {

@@ -48,26 +48,30 @@ func TestSumIsStoredAtItsUploadsWidth(t *testing.T) {
 		name                              string
 		parameterCount                    int
 		maxCohortSize                     uint64
-		hasThirdVersionClient             bool
+		earlierClientVersion              uint32
 		expectedOffered, expectedSumWidth int
 	}{
-		{"short", smallParameterCount, 100, false, 12, 16},
-		{"narrow", groupedParameterCount, 100, false, 12, 12},
-		{"half", groupedParameterCount, 100_000, false, 16, 16},
-		{"mixed", groupedParameterCount, 100, true, 12, 32},
-		{"three-bytes", smallParameterCount, 100_000, false, 24, 24},
-		{"whole", smallParameterCount, 20_000_000, false, 32, 32},
+		{"short", smallParameterCount, 100, 0, 12, 16},
+		{"narrow", groupedParameterCount, 100, 0, 12, 12},
+		{"half", groupedParameterCount, 100_000, 0, 16, 16},
+		{"third", groupedParameterCount, 100, clusterversion.Third, 12, 32},
+		{"fourth", groupedParameterCount, 100, clusterversion.Fourth, 12, 32},
+		{"three-bytes", smallParameterCount, 100_000, 0, 24, 24},
+		{"whole", smallParameterCount, 20_000_000, 0, 32, 32},
 	} {
 		study := cluster.createStudy(t, testCase.name, threeHospitals, testCase.parameterCount,
 			func(spec *pomonav1.StudySpec) { spec.MaxCohortSize = testCase.maxCohortSize })
-		if client := study.clients[1]; testCase.hasThirdVersionClient {
-			client.control = transport.NewDialer(client.local, nil).WithVersion(clusterversion.Third).
+		if client := study.clients[1]; testCase.earlierClientVersion != 0 {
+			client.control = transport.NewDialer(client.local, nil).WithVersion(testCase.earlierClientVersion).
 				NewControlClient(transport.Peer{Role: identity.RoleAggregator})
 			t.Cleanup(client.control.CloseIdleConnections)
 		}
 		survivors := study.joinClients(study.waitForAttempt(nil), study.clients)
 		if offered := survivors[0].bitWidth; offered != testCase.expectedOffered {
 			t.Errorf("study %s: upload_bit_width is %d, expected %d", testCase.name, offered, testCase.expectedOffered)
+		}
+		if offered := survivors[1].bitWidth; testCase.earlierClientVersion == clusterversion.Fourth && offered != 16 {
+			t.Errorf("upload_bit_width is %d for a client of version 4, expected 16", offered)
 		}
 		if tooNarrow := *survivors[0]; tooNarrow.bitWidth > 16 {
 			tooNarrow.bitWidth = 16

@@ -8,7 +8,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -152,16 +151,12 @@ func (aggregator *aggregator) addJoin(
 // answerJoin returns the response to a request that addJoin has accepted.
 func (admission *admission) answerJoin(ctx context.Context, request *pomonav1.JoinRequest) *pomonav1.JoinResponse {
 	clientIndex, _ := admission.roster.FindIndex(identity.KeyID(request.GetKeyId()))
-	response := &pomonav1.JoinResponse{
+	return &pomonav1.JoinResponse{
+		UploadBitWidth: roundwire.SelectOfferedBitWidth(ctx, admission.uploadBitWidth),
 		Assignment:     admission.round.EncodeAssignment(clientIndex),
 		AdmittedMask:   admission.members[clientIndex].patients.mask,
 		UploadTimeLeft: roundwire.ComputeTimeLeft(admission.uploadDeadline),
 	}
-	// A relay of version 3 would pass the width on to its clients, and then refuse their uploads.
-	if transport.GetCallerVersion(ctx) >= clusterversion.Fourth {
-		response.UploadBitWidth = uint32(admission.uploadBitWidth)
-	}
-	return response
 }
 
 // resolveClientKey returns client's verified key for epoch, or nil if the key is not cached and

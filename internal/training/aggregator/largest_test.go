@@ -38,7 +38,7 @@ func TestLargeModelIsReleasedAfterATakeover(t *testing.T) {
 			study := cluster.createStudy(t, name, threeHospitals, testCase.parameterCount, func(spec *pomonav1.StudySpec) {
 				spec.RoundCount, spec.Optimizer.Algorithm = 2, testCase.optimizer.Algorithm
 			})
-			if version := study.spec.GetFormatVersion(); (version == studyspec.SecondFormatVersion) != (testCase.parameterCount > maxFirstFormatParameterCount) {
+			if version := study.spec.GetFormatVersion(); (version == studyspec.ThirdFormatVersion) != (testCase.parameterCount > maxFirstFormatParameterCount) {
 				t.Fatalf("format_version is %d for %d parameters, expected 2 only above %d", version, testCase.parameterCount, maxFirstFormatParameterCount)
 			}
 			if testCase.isAveraged {

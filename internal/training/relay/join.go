@@ -68,7 +68,7 @@ func (relay *relay) Join(ctx context.Context, request *pomonav1.JoinRequest) (*p
 		case result.GetResponse().GetNeedsSignedKey():
 			return result.GetResponse(), nil
 		case result.GetResponse() != nil:
-			return attempt.addMember(join.GetClientName(), result.GetResponse(), batch.replyTime)
+			return attempt.addMember(ctx, join.GetClientName(), result.GetResponse(), batch.replyTime)
 		}
 	}
 }
@@ -115,7 +115,9 @@ func (attempt *attempt) sendJoins(batch *joinBatch) {
 }
 
 // addMember records an admission, and returns it with the time that is left now.
-func (attempt *attempt) addMember(name string, response *pomonav1.JoinResponse, replyTime time.Time) (*pomonav1.JoinResponse, error) {
+func (attempt *attempt) addMember(
+	ctx context.Context, name string, response *pomonav1.JoinResponse, replyTime time.Time,
+) (*pomonav1.JoinResponse, error) {
 	assignment, err := secagg.ParseAssignment(response.GetAssignment())
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, "the aggregator's %v", err)
@@ -140,6 +142,6 @@ func (attempt *attempt) addMember(name string, response *pomonav1.JoinResponse, 
 	if attempt.uploadDeadline.IsZero() {
 		attempt.uploadDeadline, attempt.uploadWindow = uploadDeadline, time.Until(uploadDeadline)
 	}
-	response.UploadTimeLeft = roundwire.ComputeTimeLeft(uploadDeadline)
+	response.UploadTimeLeft, response.UploadBitWidth = roundwire.ComputeTimeLeft(uploadDeadline), roundwire.SelectOfferedBitWidth(ctx, bitWidth)
 	return response, nil
 }

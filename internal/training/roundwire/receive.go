@@ -1,7 +1,7 @@
 package roundwire
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/kernel"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -38,7 +39,7 @@ const (
 
 // UploadTarget is the sum that an authorized upload goes to.
 type UploadTarget struct {
-	// WordCount is the number of coordinates. A sender has rounded them to BitWidth, or not at all.
+	// WordCount is the number of coordinates. A sender has rounded them to at least BitWidth.
 	WordCount, BitWidth int
 	// Hospital has a share of the buffers. It is empty at a relay, which has only one.
 	Hospital string
@@ -102,10 +103,10 @@ func receiveUpload(
 	if err != nil {
 		return nil, err
 	}
-	bitWidth := cmp.Or(int(header.GetBitWidth()), secagg.WholeBitWidth)
-	if bitWidth != target.BitWidth && bitWidth != secagg.WholeBitWidth {
-		return nil, apierror.New(apierror.InvalidArgument, "bit_width is %d, expected upload_bit_width %d or %d",
-			header.GetBitWidth(), target.BitWidth, secagg.WholeBitWidth)
+	bitWidth, err := secagg.ParseBitWidth("bit_width", header.GetBitWidth())
+	if err != nil || bitWidth < target.BitWidth {
+		return nil, apierror.New(apierror.InvalidArgument, "bit_width is %d, expected upload_bit_width %d or a wider one",
+			header.GetBitWidth(), target.BitWidth)
 	}
 	vectorSize := secagg.ComputeVectorSize(target.WordCount, bitWidth)
 	if expectedLength := int64(headerSize + vectorSize); request.ContentLength != expectedLength {
@@ -195,3 +196,15 @@ func (body *uploadBody) suspendDeadline() {
 }
 
 func (body *uploadBody) hasFailed() bool { return body.err != nil && !errors.Is(body.err, io.EOF) }
+
+// SelectOfferedBitWidth returns the upload_bit_width for the caller of a join, which is the narrowest from bitWidth on that
+// the caller's version knows. A relay passes the width on to its clients, and must accept their uploads.
+func SelectOfferedBitWidth(ctx context.Context, bitWidth int) uint32 {
+	switch version := transport.GetCallerVersion(ctx); {
+	case version < clusterversion.Fourth:
+		return 0
+	case version < clusterversion.Fifth:
+		return uint32(max(bitWidth, 16))
+	}
+	return uint32(bitWidth)
+}

@@ -3553,10 +3553,12 @@ type RenewLease struct {
 	AggregatorName string                 `protobuf:"bytes,1,opt,name=aggregator_name,json=aggregatorName,proto3" json:"aggregator_name,omitempty"`
 	Request        *LeaseRenewal          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The aggregator is of version 3, and cannot run a study that has an
-	// evaluation_interval or has_second_format.
+	// evaluation_interval.
 	LacksEvaluationSum bool `protobuf:"varint,45,opt,name=lacks_evaluation_sum,json=lacksEvaluationSum,proto3" json:"lacks_evaluation_sum,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The aggregator can run a study that has a tuning, or has_third_format.
+	HasFifthVersion bool `protobuf:"varint,46,opt,name=has_fifth_version,json=hasFifthVersion,proto3" json:"has_fifth_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RenewLease) Reset() {
@@ -3606,6 +3608,13 @@ func (x *RenewLease) GetRequest() *LeaseRenewal {
 func (x *RenewLease) GetLacksEvaluationSum() bool {
 	if x != nil {
 		return x.LacksEvaluationSum
+	}
+	return false
+}
+
+func (x *RenewLease) GetHasFifthVersion() bool {
+	if x != nil {
+		return x.HasFifthVersion
 	}
 	return false
 }
@@ -3973,11 +3982,11 @@ type CreateStudy struct {
 	Grant *StudyGrant `protobuf:"bytes,90,opt,name=grant,proto3" json:"grant,omitempty"`
 	// As in pomona.v1.Study, until SetStudyState replaces it.
 	MaxDeniedPercent uint32 `protobuf:"varint,91,opt,name=max_denied_percent,json=maxDeniedPercent,proto3" json:"max_denied_percent,omitempty"`
-	// Optional from version 4. The study's first tuning.
+	// Optional from version 5. The study's first tuning.
 	Tuning *v1.Tuning `protobuf:"bytes,110,opt,name=tuning,proto3" json:"tuning,omitempty"`
-	// The specification has format_version 2, which version 3 cannot parse.
-	HasSecondFormat bool `protobuf:"varint,46,opt,name=has_second_format,json=hasSecondFormat,proto3" json:"has_second_format,omitempty"`
-	// From version 4: the training code, which is kept as long as the study. Its
+	// The specification has format_version 3, which version 4 cannot parse.
+	HasThirdFormat bool `protobuf:"varint,46,opt,name=has_third_format,json=hasThirdFormat,proto3" json:"has_third_format,omitempty"`
+	// From version 5: the training code, which is kept as long as the study. Its
 	// chunks have no kind, so the archive's log has their data.
 	Bundle        *Blob `protobuf:"bytes,100,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4119,9 +4128,9 @@ func (x *CreateStudy) GetTuning() *v1.Tuning {
 	return nil
 }
 
-func (x *CreateStudy) GetHasSecondFormat() bool {
+func (x *CreateStudy) GetHasThirdFormat() bool {
 	if x != nil {
-		return x.HasSecondFormat
+		return x.HasThirdFormat
 	}
 	return false
 }
@@ -5057,6 +5066,7 @@ type LeaseRecord struct {
 	AwaitsClient bool `protobuf:"varint,9,opt,name=awaits_client,json=awaitsClient,proto3" json:"awaits_client,omitempty"`
 	// As in RenewLease.
 	LacksEvaluationSum bool `protobuf:"varint,45,opt,name=lacks_evaluation_sum,json=lacksEvaluationSum,proto3" json:"lacks_evaluation_sum,omitempty"`
+	HasFifthVersion    bool `protobuf:"varint,46,opt,name=has_fifth_version,json=hasFifthVersion,proto3" json:"has_fifth_version,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -5157,6 +5167,13 @@ func (x *LeaseRecord) GetAwaitsClient() bool {
 func (x *LeaseRecord) GetLacksEvaluationSum() bool {
 	if x != nil {
 		return x.LacksEvaluationSum
+	}
+	return false
+}
+
+func (x *LeaseRecord) GetHasFifthVersion() bool {
+	if x != nil {
+		return x.HasFifthVersion
 	}
 	return false
 }
@@ -6161,12 +6178,13 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\acursors\x18\x01 \x03(\v2\x1c.pomona.state.v1.ShardCursorR\acursors\";\n" +
 	"\vShardCursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xa0\x01\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xcc\x01\n" +
 	"\n" +
 	"RenewLease\x12'\n" +
 	"\x0faggregator_name\x18\x01 \x01(\tR\x0eaggregatorName\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.pomona.state.v1.LeaseRenewalR\arequest\x120\n" +
-	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\"\xb7\x03\n" +
+	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\x12*\n" +
+	"\x11has_fifth_version\x18. \x01(\bR\x0fhasFifthVersion\"\xb7\x03\n" +
 	"\fLeaseRenewal\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -6199,7 +6217,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xc0\x05\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xbe\x05\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x14\n" +
@@ -6216,8 +6234,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\x121\n" +
 	"\x05grant\x18Z \x01(\v2\x1b.pomona.state.v1.StudyGrantR\x05grant\x12,\n" +
 	"\x12max_denied_percent\x18[ \x01(\rR\x10maxDeniedPercent\x12)\n" +
-	"\x06tuning\x18n \x01(\v2\x11.pomona.v1.TuningR\x06tuning\x12*\n" +
-	"\x11has_second_format\x18. \x01(\bR\x0fhasSecondFormat\x12-\n" +
+	"\x06tuning\x18n \x01(\v2\x11.pomona.v1.TuningR\x06tuning\x12(\n" +
+	"\x10has_third_format\x18. \x01(\bR\x0ehasThirdFormat\x12-\n" +
 	"\x06bundle\x18d \x01(\v2\x15.pomona.state.v1.BlobR\x06bundle\"\xfd\x04\n" +
 	"\fReleaseModel\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12/\n" +
@@ -6293,7 +6311,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x14QueuedDecisionRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12:\n" +
-	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\xeb\x02\n" +
+	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\x97\x03\n" +
 	"\vLeaseRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0faggregator_name\x18\x02 \x01(\tR\x0eaggregatorName\x12\x18\n" +
@@ -6306,7 +6324,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\fdefers_moves\x18\a \x01(\bR\vdefersMoves\x12!\n" +
 	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\x12#\n" +
 	"\rawaits_client\x18\t \x01(\bR\fawaitsClient\x120\n" +
-	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\"\xb5\x01\n" +
+	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\x12*\n" +
+	"\x11has_fifth_version\x18. \x01(\bR\x0fhasFifthVersion\"\xb5\x01\n" +
 	"\x10StagedBlobRecord\x12)\n" +
 	"\x04blob\x18\x01 \x01(\v2\x15.pomona.state.v1.BlobR\x04blob\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\x04R\n" +

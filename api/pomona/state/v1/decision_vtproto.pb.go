@@ -4285,6 +4285,18 @@ func (m *RenewLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFifthVersion {
+		i--
+		if m.HasFifthVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LacksEvaluationSum {
 		i--
 		if m.LacksEvaluationSum {
@@ -4721,9 +4733,9 @@ func (m *CreateStudy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.HasSecondFormat {
+	if m.HasThirdFormat {
 		i--
-		if m.HasSecondFormat {
+		if m.HasThirdFormat {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5818,6 +5830,18 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasFifthVersion {
+		i--
+		if m.HasFifthVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LacksEvaluationSum {
 		i--
@@ -8501,6 +8525,9 @@ func (m *RenewLease) SizeVT() (n int) {
 	if m.LacksEvaluationSum {
 		n += 3
 	}
+	if m.HasFifthVersion {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8676,7 +8703,7 @@ func (m *CreateStudy) SizeVT() (n int) {
 	if m.EvaluationInterval != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvaluationInterval))
 	}
-	if m.HasSecondFormat {
+	if m.HasThirdFormat {
 		n += 3
 	}
 	if m.Grant != nil {
@@ -9117,6 +9144,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.LacksEvaluationSum {
+		n += 3
+	}
+	if m.HasFifthVersion {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18687,6 +18717,26 @@ func (m *RenewLease) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksEvaluationSum = bool(v != 0)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFifthVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFifthVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19834,7 +19884,7 @@ func (m *CreateStudy) UnmarshalVT(dAtA []byte) error {
 			}
 		case 46:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasSecondFormat", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasThirdFormat", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -19851,7 +19901,7 @@ func (m *CreateStudy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasSecondFormat = bool(v != 0)
+			m.HasThirdFormat = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Grant", wireType)
@@ -22584,6 +22634,26 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksEvaluationSum = bool(v != 0)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFifthVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFifthVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

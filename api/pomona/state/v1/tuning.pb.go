@@ -23,7 +23,7 @@ const (
 )
 
 // UpdateStudy replaces a study's tuning, from the first round that is not yet
-// charged. It is proposed from version 4.
+// charged. It is proposed from version 5.
 type UpdateStudy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Study string                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`

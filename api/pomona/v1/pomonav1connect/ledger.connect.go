@@ -305,7 +305,7 @@ type LedgerServiceClient interface {
 	// researcher.
 	CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error)
 	// Replicates a part of a study's initial weights, before its CreateStudy. Needs
-	// cluster version 4. Operator, researcher.
+	// cluster version 5. Operator, researcher.
 	StageInitialWeights(context.Context, *v1.StageInitialWeightsRequest) (*v1.StageInitialWeightsResponse, error)
 	// Every role but ledger node.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
@@ -319,7 +319,7 @@ type LedgerServiceClient interface {
 	// Pauses, resumes or stops a study. Operator, the researcher who owns it.
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
 	// Changes a study's tuning, and records that in the audit log. Needs cluster
-	// version 4. Operator, the researcher who owns the study.
+	// version 5. Operator, the researcher who owns the study.
 	UpdateStudy(context.Context, *v1.UpdateStudyRequest) (*v1.UpdateStudyResponse, error)
 	// Operator, auditor, the researcher who owns the study.
 	ListAttempts(context.Context, *v1.ListAttemptsRequest) (*v1.ListAttemptsResponse, error)
@@ -349,7 +349,7 @@ type LedgerServiceClient interface {
 	// Ends an undecided attempt with no charge. Aggregator.
 	AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error)
 	// Replicates a part of a masked sum or a model, before the call that refers to it.
-	// Needs cluster version 4. Aggregator.
+	// Needs cluster version 5. Aggregator.
 	StageRoundValue(context.Context, *v1.StageRoundValueRequest) (*v1.StageRoundValueResponse, error)
 	// Charges the round, and stores its sealed sum. Aggregator.
 	CommitAttempt(context.Context, *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error)
@@ -1451,7 +1451,7 @@ type LedgerServiceHandler interface {
 	// researcher.
 	CreateStudy(context.Context, *v1.CreateStudyRequest) (*v1.CreateStudyResponse, error)
 	// Replicates a part of a study's initial weights, before its CreateStudy. Needs
-	// cluster version 4. Operator, researcher.
+	// cluster version 5. Operator, researcher.
 	StageInitialWeights(context.Context, *v1.StageInitialWeightsRequest) (*v1.StageInitialWeightsResponse, error)
 	// Every role but ledger node.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
@@ -1465,7 +1465,7 @@ type LedgerServiceHandler interface {
 	// Pauses, resumes or stops a study. Operator, the researcher who owns it.
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
 	// Changes a study's tuning, and records that in the audit log. Needs cluster
-	// version 4. Operator, the researcher who owns the study.
+	// version 5. Operator, the researcher who owns the study.
 	UpdateStudy(context.Context, *v1.UpdateStudyRequest) (*v1.UpdateStudyResponse, error)
 	// Operator, auditor, the researcher who owns the study.
 	ListAttempts(context.Context, *v1.ListAttemptsRequest) (*v1.ListAttemptsResponse, error)
@@ -1495,7 +1495,7 @@ type LedgerServiceHandler interface {
 	// Ends an undecided attempt with no charge. Aggregator.
 	AbortAttempt(context.Context, *v1.AbortAttemptRequest) (*v1.AbortAttemptResponse, error)
 	// Replicates a part of a masked sum or a model, before the call that refers to it.
-	// Needs cluster version 4. Aggregator.
+	// Needs cluster version 5. Aggregator.
 	StageRoundValue(context.Context, *v1.StageRoundValueRequest) (*v1.StageRoundValueResponse, error)
 	// Charges the round, and stores its sealed sum. Aggregator.
 	CommitAttempt(context.Context, *v1.CommitAttemptRequest) (*v1.CommitAttemptResponse, error)

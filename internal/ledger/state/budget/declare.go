@@ -71,7 +71,7 @@ func (shard *Shard) declareColumnEntry(index patient.Index, source *spendSource,
 		return declarationEffect{}, false
 	case slices.Contains(numbers, source.templateNumber):
 		return declarationEffect{}, true
-	case source.isShared && column.areOfOtherHospitals(numbers, source.templateNumber):
+	case source.isShared && column.areOfOtherHospitals(numbers, source.templateNumber) && shard.hasFifthVersion():
 		// The value equals that of each other entry, so the total stays.
 		column.setNumbers(slot, append(numbers, source.templateNumber))
 		return declarationEffect{}, true

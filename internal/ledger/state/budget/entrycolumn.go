@@ -20,14 +20,15 @@ import (
 // once. A patient with one spend that is charged in full needs just a template's number for each hospital that stated it,
 // because the priorSpendUnits column has the units. So an entry's cost does not depend on the number of hospitals.
 //
-//	"j" number:8   SpendEntry without patient_index and units. Numbers are consecutive from 1.
+//	"j" number:8   SpendEntrySet with only entries, without patient_index and units. Numbers are consecutive from 1.
+//	               Version 4 gives all of a patient's entries one template, and version 5 gives each its own.
 //	"i" page:8     the template numbers of a whole page, as in entrypage.go. A page that never had any is absent.
 const (
 	templatePrefix     = 'j'
 	templatePagePrefix = 'i'
 
-	// maxCombinedTemplateNumber is the last number that a migrated entry with several possible sources can get. Their
-	// combinations would otherwise leave no number for later imports.
+	// maxCombinedTemplateNumber is the last number that a template with several hospitals can get. Their combinations
+	// would otherwise leave no number for later imports.
 	maxCombinedTemplateNumber = 1 << 14
 )
 
@@ -45,7 +46,7 @@ type entryColumn struct {
 type templateSummary struct {
 	// end is where the encoding ends in templateBytes.
 	end int
-	// hospitalHash is set for the entry of an import without a spend ID, unless it may repeat another.
+	// hospitalHash is set for the only entry of an import without a spend ID, unless it may repeat another.
 	hospitalHash uint64
 }
 
@@ -73,12 +74,12 @@ func (column *entryColumn) areOfOtherHospitals(numbers []uint16, number uint16) 
 	})
 }
 
-// internTemplate returns the number of the template of entry, which must have one value and no replaced_units.
+// internTemplate returns the number of the template of entries, each of which must have one value and no replaced_units.
 // It stores a new template, and returns zero if no number is free.
-func (column *entryColumn) internTemplate(store statestore.Store, entry *statev1.SpendEntry) uint16 {
-	template, maxNumber := copyEntry(entry, 0, 0), math.MaxUint16
+func (column *entryColumn) internTemplate(store statestore.Store, entries ...*statev1.SpendEntry) uint16 {
+	template, maxNumber := &statev1.SpendEntrySet{Entries: copyEntries(entries, 0, 0)}, math.MaxUint16
 	// The source hospitals always include the operator.
-	if len(entry.SourceHospitals) > 2 {
+	if len(entries) > 1 || len(entries[0].SourceHospitals) > 2 {
 		maxNumber = maxCombinedTemplateNumber
 	}
 	encoded := statestore.Marshal(template)
@@ -90,16 +91,19 @@ func (column *entryColumn) internTemplate(store statestore.Store, entry *statev1
 	return number
 }
 
-// copyEntry returns the fields of entry that a template has, for the patient at index and with units as its value.
-func copyEntry(entry *statev1.SpendEntry, index patient.Index, units uint64) *statev1.SpendEntry {
-	copied := &statev1.SpendEntry{
-		Origin: entry.Origin, Hospital: entry.Hospital, SpendId: entry.SpendId, SourceHospitals: entry.SourceHospitals, MayRepeat: entry.MayRepeat,
-		Values: []*statev1.SpendValue{{Units: units, Order: entry.Values[0].Order, Shared: entry.Values[0].Shared}},
+// copyEntries returns the fields of entries that a template has, for the patient at index and with units as each one's value.
+func copyEntries(entries []*statev1.SpendEntry, index patient.Index, units uint64) []*statev1.SpendEntry {
+	copies := make([]*statev1.SpendEntry, len(entries))
+	for position, entry := range entries {
+		copies[position] = &statev1.SpendEntry{
+			Origin: entry.Origin, Hospital: entry.Hospital, SpendId: entry.SpendId, SourceHospitals: entry.SourceHospitals, MayRepeat: entry.MayRepeat,
+			Values: []*statev1.SpendValue{{Units: units, Order: entry.Values[0].Order, Shared: entry.Values[0].Shared}},
+		}
+		if entry.Origin != originSpendID {
+			copies[position].PatientIndex = index
+		}
 	}
-	if entry.Origin != originSpendID {
-		copied.PatientIndex = index
-	}
-	return copied
+	return copies
 }
 
 func (column *entryColumn) getEncodedTemplate(number uint16) []byte {
@@ -119,12 +123,12 @@ func (column *entryColumn) findTemplate(encoded []byte) (number uint16, key uint
 	}
 }
 
-func (column *entryColumn) appendTemplate(encoded []byte, template *statev1.SpendEntry) (number uint16) {
+func (column *entryColumn) appendTemplate(encoded []byte, template *statev1.SpendEntrySet) (number uint16) {
 	_, key := column.findTemplate(encoded)
 	column.templateBytes = append(column.templateBytes, encoded...)
 	summary := templateSummary{end: len(column.templateBytes)}
-	if template.Origin == originHospital && !template.MayRepeat {
-		summary.hospitalHash = xxhash.Sum64String(template.Hospital)
+	if entries := template.Entries; len(entries) == 1 && entries[0].Origin == originHospital && !entries[0].MayRepeat {
+		summary.hospitalHash = xxhash.Sum64String(entries[0].Hospital)
 	}
 	column.templates = append(column.templates, summary)
 	number = uint16(len(column.templates))
@@ -135,10 +139,11 @@ func (column *entryColumn) appendTemplate(encoded []byte, template *statev1.Spen
 func (column *entryColumn) load(store statestore.Reader) (err error) {
 	column.numbersByHash = map[uint64]uint16{}
 	store.Scan([]byte{templatePrefix}, []byte{templatePrefix + 1}, func(key, encoded []byte) bool {
-		template := new(statev1.SpendEntry)
+		template := new(statev1.SpendEntrySet)
 		err = proto.Unmarshal(encoded, template)
 		number := column.appendTemplate(encoded, template)
-		if err != nil || len(template.Values) != 1 || binary.BigEndian.Uint64(key[1:]) != uint64(number) {
+		isMalformed := slices.ContainsFunc(template.Entries, func(entry *statev1.SpendEntry) bool { return len(entry.Values) != 1 })
+		if err != nil || isMalformed || binary.BigEndian.Uint64(key[1:]) != uint64(number) {
 			err = errors.Join(fmt.Errorf("entry template %d is missing or corrupt", number), err)
 		}
 		return err == nil
@@ -167,11 +172,11 @@ func (shard *Shard) readColumnEntries(index patient.Index) *statev1.SpendEntrySe
 	slot := patient.GetSlot(index)
 	set := &statev1.SpendEntrySet{Order: shard.getOrder(slot), TokenCount: 1}
 	for _, number := range shard.entryColumn.appendNumbers(nil, slot) {
-		var template statev1.SpendEntry
+		var template statev1.SpendEntrySet
 		if err := template.UnmarshalVT(shard.entryColumn.getEncodedTemplate(number)); err != nil {
 			panic(fmt.Sprintf("budget shard %d: entry template %d is corrupt: %v", shard.id, number, err))
 		}
-		set.Entries = append(set.Entries, copyEntry(&template, index, shard.priorSpendUnits[slot]))
+		set.Entries = append(set.Entries, copyEntries(template.Entries, index, shard.priorSpendUnits[slot])...)
 	}
 	slices.SortFunc(set.Entries, compareEntryIDs)
 	return set
@@ -186,17 +191,29 @@ func (shard *Shard) writeColumnEntries(index patient.Index, record *statev1.Prio
 		return len(entry.Values) != 1 || getEntryUnits(entry) != totalUnits || len(entry.ReplacedUnits) > 0 ||
 			entry.Origin != originSpendID && entry.PatientIndex != index
 	}
-	isStored = record.Merge == nil && !isUnbounded && !slices.ContainsFunc(entries, needsRecord) &&
-		totalUnits <= shard.priorSpendUnits[slot]+*shard.getMutableBalance(slot)
 	var numbers []uint16
-	for position := 0; isStored && position < len(entries); position++ {
-		numbers = append(numbers, shard.entryColumn.internTemplate(shard.store, entries[position]))
-		if isStored = numbers[position] > 0; !isStored {
-			numbers = nil
-		}
+	if record.Merge == nil && len(entries) > 0 && !isUnbounded && !slices.ContainsFunc(entries, needsRecord) &&
+		totalUnits <= shard.priorSpendUnits[slot]+*shard.getMutableBalance(slot) {
+		numbers = shard.internTemplates(entries)
 	}
 	shard.entryColumn.setNumbers(slot, numbers)
-	return isStored
+	return len(numbers) > 0 || record.Merge == nil && len(entries) == 0
+}
+
+// internTemplates returns the template numbers that describe entries, or nil if too few are free.
+func (shard *Shard) internTemplates(entries []*statev1.SpendEntry) (numbers []uint16) {
+	templateLength := len(entries)
+	if shard.hasFifthVersion() {
+		templateLength = 1
+	}
+	for template := range slices.Chunk(entries, templateLength) {
+		number := shard.entryColumn.internTemplate(shard.store, template...)
+		if number == 0 {
+			return nil
+		}
+		numbers = append(numbers, number)
+	}
+	return numbers
 }
 
 // getOrder returns the Rényi order of a patient's policy.

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
@@ -24,6 +26,9 @@ func TestColumnEntriesEqualThoseOfRecords(t *testing.T) {
 			source := *newSpendSource([]string{"", "north", "south", "west", "east"}[random.IntN(5)], map[int]string{0: "joint"}[random.IntN(12)],
 				[]uint32{4, 16, 8}[min(2, random.IntN(16))], random.IntN(6) > 0)
 			effect, expectedEffect := actual.declareEntry(index, new(source), index, units), expected.declareRecordEntry(index, new(source), index, units)
+			if step == int(seed%32) {
+				versioned.WriteVersion(actual.store, clusterversion.Fifth)
+			}
 			if step%8 == 0 {
 				actual.restart()
 			}
@@ -41,6 +46,7 @@ func TestColumnEntriesEqualThoseOfRecords(t *testing.T) {
 func TestSharedValuesOfAnyHospitalsNeedNoRecord(t *testing.T) {
 	const hospitalCount = 400
 	shard := newFourthVersionShard(t, hospitalCount*hospitalCount)
+	versioned.WriteVersion(shard.store, clusterversion.Fifth)
 	for hospital := range hospitalCount {
 		var numbers []int
 		for other := range hospitalCount {
@@ -74,11 +80,11 @@ func TestTemplatesWithOneHashGetSeparateNumbers(t *testing.T) {
 	first, second := []byte("first"), []byte("second")
 	_, secondKey := column.findTemplate(second)
 	// No collision of the hash is known, so the first template also occupies the key of the second.
-	column.numbersByHash[secondKey] = column.appendTemplate(first, new(statev1.SpendEntry))
+	column.numbersByHash[secondKey] = column.appendTemplate(first, new(statev1.SpendEntrySet))
 	if number, _ := column.findTemplate(second); number != 0 {
 		t.Fatalf("an absent template has number %d, expected 0", number)
 	}
-	column.appendTemplate(second, new(statev1.SpendEntry))
+	column.appendTemplate(second, new(statev1.SpendEntrySet))
 	for index, encoded := range [][]byte{first, second} {
 		if number, _ := column.findTemplate(encoded); int(number) != index+1 {
 			t.Errorf("template %q has number %d, expected %d", encoded, number, index+1)

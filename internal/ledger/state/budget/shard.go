@@ -221,6 +221,11 @@ func (shard *Shard) hasFourthVersion() bool {
 	return versioned.HasEntered(shard.store, clusterversion.Fourth)
 }
 
+// hasFifthVersion reports whether commands have the logic of cluster version 5.
+func (shard *Shard) hasFifthVersion() bool {
+	return versioned.HasEntered(shard.store, clusterversion.Fifth)
+}
+
 func reject(reason pomonav1.ErrorReason, format string, arguments ...any) *statev1.ShardResult {
 	return &statev1.ShardResult{Error: apierror.NewDetail(reason, format, arguments...)}
 }

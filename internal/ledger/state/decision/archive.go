@@ -54,7 +54,12 @@ func ReadModel(
 	var record *statev1.ModelRecord
 	var optimizerState *statev1.Blob
 	var rejection *statev1.DecisionResult
+	partBytes := modelPartBytes
 	err := withGroup(func(group *Group) {
+		if !group.hasFifthVersion() {
+			// A restore by version 4 reads no parts.
+			partBytes = 2 * MaxBlobSize
+		}
 		var study *statev1.StudyRecord
 		study, record, rejection = group.findModel(studyName, version)
 		if record = proto.CloneOf(record); version == nil {
@@ -79,8 +84,8 @@ func ReadModel(
 	// The optimizer state is first, because the next release deletes it.
 	stateBytes := int(optimizerState.GetSizeBytes())
 	totalBytes := stateBytes + int(record.Weights.GetSizeBytes())
-	for start := 0; ; start += modelPartBytes {
-		end := min(start+modelPartBytes, totalBytes)
+	for start := 0; ; start += partBytes {
+		end := min(start+partBytes, totalBytes)
 		part := &statev1.ArchivedModel{Study: studyName, Metadata: record.Metadata, NoiseCheck: noiseCheck}
 		if start < stateBytes {
 			part.OptimizerState, err = ReadValue(optimizerState, nil, start, min(end, stateBytes), readChunks)

@@ -97,7 +97,7 @@ func OmitLargeValues(encodedCommand []byte) (stripped []byte, modelChunks []*sta
 		hasOmission := false
 		for _, encodedChunk := range encodedChunks {
 			// The group rejects an invalid chunk, and so must the replay.
-			if chunk, err := decodeChunk(encodedChunk); err == nil && validateChunk(chunk) == nil &&
+			if chunk, err := decodeChunk(encodedChunk); err == nil && validateChunk(chunk, MaxBlobSize) == nil &&
 				chunk.Kind != statev1.BlobKind_BLOB_KIND_UNSPECIFIED {
 				if chunk.Kind == statev1.BlobKind_BLOB_KIND_MODEL {
 					modelChunks = append(modelChunks, chunk)

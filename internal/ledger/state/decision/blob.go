@@ -18,6 +18,8 @@ const (
 	ChunkSize = 1 << 20
 	// MaxBlobSize is the longest blob. Adam's state of the largest model can exceed half of it.
 	MaxBlobSize = 1 << 29
+	// maxFourthVersionBlobSize is the longest blob below cluster version 5.
+	maxFourthVersionBlobSize = 1 << 28
 
 	maxStagedBytes   = 1 << 31
 	maxStagedCount   = 1 << 14
@@ -53,12 +55,19 @@ func makeChunkKey(blob *statev1.Blob, chunkIndex uint32) []byte {
 	return binary.BigEndian.AppendUint32(statestore.AppendIntegerKey([]byte{chunkPrefix}, blob.Id), chunkIndex)
 }
 
+func (group *Group) getMaxBlobSize() uint64 {
+	if group.hasFifthVersion() {
+		return MaxBlobSize
+	}
+	return maxFourthVersionBlobSize
+}
+
 // validateChunk checks the chunk's index and length against its blob.
-func validateChunk(command *statev1.StageChunk) *statev1.DecisionResult {
+func validateChunk(command *statev1.StageChunk, maxSizeBytes uint64) *statev1.DecisionResult {
 	blob := command.GetBlob()
-	if blob.GetSizeBytes() > MaxBlobSize || command.GetChunkIndex() >= countChunks(blob) {
+	if blob.GetSizeBytes() > maxSizeBytes || command.GetChunkIndex() >= countChunks(blob) {
 		return reject(apierror.InvalidArgument, "chunk_index %d of a blob of %d bytes is out of range; the limit is %d bytes",
-			command.GetChunkIndex(), blob.GetSizeBytes(), MaxBlobSize)
+			command.GetChunkIndex(), blob.GetSizeBytes(), maxSizeBytes)
 	}
 	expectedLength := min(blob.SizeBytes-uint64(command.ChunkIndex)*ChunkSize, ChunkSize)
 	if command.DataOmitted {
@@ -71,7 +80,7 @@ func validateChunk(command *statev1.StageChunk) *statev1.DecisionResult {
 }
 
 func (group *Group) stageChunk(command *statev1.StageChunk) *statev1.DecisionResult {
-	if rejection := validateChunk(command); rejection != nil {
+	if rejection := validateChunk(command, group.getMaxBlobSize()); rejection != nil {
 		return rejection
 	}
 	blob := command.Blob

@@ -84,3 +84,8 @@ func (group *Group) startTimeouts(stepMs uint64) {
 		group.stagedBlobs.Set(staged.Blob.Id, staged)
 	}
 }
+
+// hasFifthVersion reports whether commands have the logic of cluster version 5.
+func (group *Group) hasFifthVersion() bool {
+	return versioned.HasEntered(group.store, clusterversion.Fifth)
+}

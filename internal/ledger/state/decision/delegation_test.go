@@ -7,6 +7,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
@@ -68,7 +69,7 @@ func TestKeyThatMayBeDroppedIsNotDelegated(t *testing.T) {
 }
 
 func TestClosedGrantKeepsItsStudysName(t *testing.T) {
-	group := newTestGroup(t)
+	group := newGroupAtVersion(t, clusterversion.Fifth)
 	closed, other := findName("closed-%d", 1, 2), findName("other-%d", 1, 2)
 	group.mustApply(&statev1.CloseGrant{Study: closed, Id: 7})
 	group.mustApply(&statev1.DelegateNames{DecisionGroupCount: 2})

@@ -88,8 +88,10 @@ func (group *Group) closeGrant(command *statev1.CloseGrant) *statev1.DecisionRes
 		return reject(apierror.Stale, "study %q has no grant yet, and may get grant %#x", command.Study, command.Id)
 	case grant == nil || grant.Id != command.Id:
 		group.store.Set(makeCancelledGrantKey(command.Id), []byte{1})
-		// An added group would accept the delayed creation.
-		group.keepName(command.Study)
+		if group.hasFifthVersion() {
+			// An added group would accept the delayed creation.
+			group.keepName(command.Study)
+		}
 		return &statev1.DecisionResult{GrantResult: &statev1.GrantResult{IsStudyLost: study == nil && group.hasAttemptHistory(command.Study)}}
 	case !hasEnded(study) && !command.StopsStudy:
 		return reject(apierror.Stale, "study %q is %s, so its grant is in use", command.Study, describeEnum(study.State))

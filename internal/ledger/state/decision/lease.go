@@ -6,9 +6,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
 
 // A lease belongs to one incarnation of an aggregator, and covers all the
@@ -28,7 +26,7 @@ const (
 	MaxLeasePeerCount = 4
 	// maxOtherLoad keeps sums of loads from overflowing.
 	maxOtherLoad = 1 << 56
-	// From cluster version 4, an aggregator's load may exceed another's by 1/toleratedLoadDivisor of itself without a move.
+	// From cluster version 5, an aggregator's load may exceed another's by 1/toleratedLoadDivisor of itself without a move.
 	toleratedLoadDivisor = 8
 )
 
@@ -62,6 +60,7 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 		AwaitsClient:   request.AwaitsClient,
 
 		LacksEvaluationSum: command.LacksEvaluationSum,
+		HasFifthVersion:    command.HasFifthVersion,
 	})
 	if isDraining || command.LacksEvaluationSum {
 		for _, study := range group.selectLeasedStudies(incarnation) {
@@ -189,7 +188,10 @@ func (group *Group) moveStalledStudies(incarnation uint64, names []string) {
 // canRunStudy is false for an aggregator that cannot parse study, and so would leave a charged round unreleased, or that
 // would ignore its tuning.
 func canRunStudy(lease *statev1.LeaseRecord, study *statev1.StudyRecord) bool {
-	return !lease.LacksEvaluationSum || study.Definition.EvaluationInterval == 0 && !study.Definition.HasSecondFormat && study.Tuning == nil
+	if study.Definition.HasThirdFormat || study.Tuning != nil {
+		return lease.HasFifthVersion
+	}
+	return !lease.LacksEvaluationSum || study.Definition.EvaluationInterval == 0
 }
 
 func needsAggregator(study *statev1.StudyRecord) bool {
@@ -232,7 +234,7 @@ func (group *Group) rebalanceStudy(study *statev1.StudyRecord) {
 // A move makes each of the study's hospitals locate it, connect and download the whole model. Without a tolerance, a small
 // study would move at most releases, because its load is less than the error in the out-of-date totals.
 func (group *Group) newMoveTest(lease *statev1.LeaseRecord, loads map[uint64]uint64) func(*statev1.StudyRecord) bool {
-	hasTolerance := versioned.HasEntered(group.store, clusterversion.Fourth)
+	hasTolerance := group.hasFifthVersion()
 	return func(study *statev1.StudyRecord) bool {
 		holderLoad, minDifference := getTotalLoad(group.leases.Get(study.Incarnation), loads), study.Definition.Load
 		if hasTolerance {

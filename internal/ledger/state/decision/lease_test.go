@@ -179,7 +179,7 @@ func TestStudiesOfAStoppedPeerAvoidAnAggregatorThatAwaitsAClient(t *testing.T) {
 
 // The loads are those of workloads/national.json, whose studies are created largest first.
 func TestSmallStudiesStopMovingOnceLoadsAreNearlyEven(t *testing.T) {
-	for version, expectsMoves := range map[uint32]bool{clusterversion.Third: true, clusterversion.Fourth: false} {
+	for version, expectsMoves := range map[uint32]bool{clusterversion.Fourth: true, clusterversion.Fifth: false} {
 		model, studyCount := newLeaseModel(t, 8, 16, 0), 0
 		for _, group := range model.groups {
 			versioned.WriteVersion(group.store, version)

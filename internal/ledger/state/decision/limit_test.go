@@ -10,6 +10,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
 )
 
@@ -68,10 +69,11 @@ func TestLeaseLimit(t *testing.T) {
 }
 
 func TestStagingLimit(t *testing.T) {
-	group := newTestGroup(t)
+	group := newGroupAtVersion(t, clusterversion.Fifth)
 	makeFirstChunk := func(id, sizeBytes uint64) *statev1.StageChunk {
 		return &statev1.StageChunk{Blob: &statev1.Blob{Id: id, SizeBytes: sizeBytes}, Data: make([]byte, ChunkSize)}
 	}
+	newGroupAtVersion(t, clusterversion.Fourth).expectRejection(makeFirstChunk(1, MaxBlobSize), apierror.InvalidArgument, "the limit is 268435456 bytes")
 	group.expectRejection(makeFirstChunk(1, MaxBlobSize+1), apierror.InvalidArgument, "the limit is 536870912 bytes")
 	for id := range uint64(maxStagedBytes / MaxBlobSize) {
 		group.mustApply(makeFirstChunk(id+1, MaxBlobSize))

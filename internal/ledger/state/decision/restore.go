@@ -24,7 +24,7 @@ const (
 )
 
 func (group *Group) restoreChunk(chunk *statev1.StageChunk) *statev1.DecisionResult {
-	if rejection := validateChunk(chunk); rejection != nil {
+	if rejection := validateChunk(chunk, group.getMaxBlobSize()); rejection != nil {
 		return rejection
 	}
 	group.store.Set(makeChunkKey(chunk.Blob, chunk.ChunkIndex), chunk.Data)

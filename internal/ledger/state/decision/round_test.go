@@ -38,8 +38,9 @@ func (group *testGroup) addStudy(name string, roundCount uint64) {
 
 func makeRenewal(incarnation uint64, mode pomonav1.LeaseMode) *statev1.RenewLease {
 	return &statev1.RenewLease{
-		AggregatorName: fmt.Sprint("aggregator-", incarnation),
-		Request:        &statev1.LeaseRenewal{Incarnation: incarnation, Mode: mode},
+		HasFifthVersion: true,
+		AggregatorName:  fmt.Sprint("aggregator-", incarnation),
+		Request:         &statev1.LeaseRenewal{Incarnation: incarnation, Mode: mode},
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // rest is also held in memory.
 //
 //	"#"                     DecisionGroupRecord
-//	"#delegation", "#kept/" see delegation.go (cluster version 4)
-//	"#lost/" digest         see lostkey.go (cluster version 4)
+//	"#delegation", "#kept/" see delegation.go (cluster version 5)
+//	"#lost/" digest         see lostkey.go (cluster version 5)
 //	"#manifest"             see manifest.go (cluster version 3)
 //	"#policies"             see policy.go (cluster version 3)
 //	"#sealed"               SealedHistory (cluster version 4)

@@ -24,9 +24,9 @@ func (group *Group) updateStudy(command *statev1.UpdateStudy) *statev1.DecisionR
 	case getFirstUnchargedRound(study) > study.Definition.RoundCount:
 		return reject(apierror.StudyNotRunning, "all %d rounds of study %q are charged", study.Definition.RoundCount, command.Study)
 	}
-	if lease := group.leases.Get(study.Incarnation); lease.GetLacksEvaluationSum() {
-		return reject(apierror.Conflict, "study %q runs on aggregator %q of version 3, which would ignore its tuning: the operator must upgrade it",
-			command.Study, lease.AggregatorName)
+	if lease := group.leases.Get(study.Incarnation); lease != nil && !lease.HasFifthVersion {
+		return reject(apierror.Conflict, "study %q runs on aggregator %q, which precedes version 5 and would ignore its tuning: "+
+			"the operator must upgrade it", command.Study, lease.AggregatorName)
 	}
 	group.setTuning(study, command.Tuning, command.Actor)
 	group.recordRequest(study, command.RequestId)

@@ -76,12 +76,12 @@ func TestRepeatedCreationCannotChangeTuning(t *testing.T) {
 	}
 }
 
-func TestThirdVersionAggregatorRunsNoTunedStudy(t *testing.T) {
+func TestEarlierAggregatorRunsNoTunedStudy(t *testing.T) {
 	group := newStudyGroup(t, 2)
-	third := makeRenewal(1, 0)
-	third.LacksEvaluationSum = true
-	group.mustApply(third)
-	group.expectRejection(makeUpdate(1, 1), apierror.Conflict, `"aggregator-1" of version 3`)
+	earlier := makeRenewal(1, 0)
+	earlier.HasFifthVersion = false
+	group.mustApply(earlier)
+	group.expectRejection(makeUpdate(1, 1), apierror.Conflict, `"aggregator-1", which precedes version 5`)
 
 	group.mustApply(&statev1.SetStudyState{Study: testStudy, State: studyPaused})
 	group.mustApply(makeUpdate(1, 1))

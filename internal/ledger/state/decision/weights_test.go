@@ -9,7 +9,9 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
@@ -183,6 +185,7 @@ func TestRestoreRecoversVersionsWhoseStepsTheLogOmits(t *testing.T) {
 
 func TestReadModelSplitsALargeVersion(t *testing.T) {
 	study := newSteppedStudy(t, modelPartBytes/4)
+	versioned.WriteVersion(study.store, clusterversion.Fifth)
 	study.mustApply(study.makeNextRelease(false))
 	var weights, optimizerState []byte
 	var isLastByPart []bool

@@ -38,6 +38,12 @@ type ArchiveSettings struct {
 	// The decision groups that were added to the running ledger, and that a
 	// restore must therefore find beside those of the configuration.
 	AddedGroupCount uint32 `protobuf:"varint,6,opt,name=added_group_count,json=addedGroupCount,proto3" json:"added_group_count,omitempty"`
+	// The pending change, or the latest one if that was cancelled.
+	Change *ArchiveChange `protobuf:"bytes,7,opt,name=change,proto3" json:"change,omitempty"`
+	// The latest locations that were dropped. One without a removal was lost. If it
+	// answers again, the catalog's leader writes the current record to it, and
+	// deletes its marker.
+	FormerLocations []*ArchiveLocation `protobuf:"bytes,8,rep,name=former_locations,json=formerLocations,proto3" json:"former_locations,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -114,20 +120,127 @@ func (x *ArchiveSettings) GetAddedGroupCount() uint32 {
 	return 0
 }
 
+func (x *ArchiveSettings) GetChange() *ArchiveChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *ArchiveSettings) GetFormerLocations() []*ArchiveLocation {
+	if x != nil {
+		return x.FormerLocations
+	}
+	return nil
+}
+
+// ArchiveChange is committed before any location is touched. The catalog's
+// leader then completes or cancels it.
+type ArchiveChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id                 uint64             `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	AddedLocations     []*ArchiveLocation `protobuf:"bytes,2,rep,name=added_locations,json=addedLocations,proto3" json:"added_locations,omitempty"`
+	RemovedLocationIds []uint64           `protobuf:"fixed64,3,rep,packed,name=removed_location_ids,json=removedLocationIds,proto3" json:"removed_location_ids,omitempty"`
+	// The removed locations are dropped at once. Otherwise each gets a removal.
+	IsLost bool `protobuf:"varint,4,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// Raises the settings' added_group_count.
+	AddedGroupCount uint32 `protobuf:"varint,5,opt,name=added_group_count,json=addedGroupCount,proto3" json:"added_group_count,omitempty"`
+	// Why the change was cancelled. Empty while it is pending.
+	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveChange) Reset() {
+	*x = ArchiveChange{}
+	mi := &file_pomona_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveChange) ProtoMessage() {}
+
+func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
+func (*ArchiveChange) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveChange) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ArchiveChange) GetAddedLocations() []*ArchiveLocation {
+	if x != nil {
+		return x.AddedLocations
+	}
+	return nil
+}
+
+func (x *ArchiveChange) GetRemovedLocationIds() []uint64 {
+	if x != nil {
+		return x.RemovedLocationIds
+	}
+	return nil
+}
+
+func (x *ArchiveChange) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+func (x *ArchiveChange) GetAddedGroupCount() uint32 {
+	if x != nil {
+		return x.AddedGroupCount
+	}
+	return 0
+}
+
+func (x *ArchiveChange) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 type ArchiveLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A directory that every ledger node shares, or s3://BUCKET/PREFIX. A relative
 	// path starts at the directory of each node's configuration.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Random. The location has a marker with this value.
-	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Set while the catalog's leader copies its objects to the other locations. It
+	// then deletes the marker, copies the rest, and drops the location.
+	Removal       *ArchiveRemoval `protobuf:"bytes,3,opt,name=removal,proto3" json:"removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_pomona_v1_archive_proto_msgTypes[1]
+	mi := &file_pomona_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +252,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_archive_proto_msgTypes[1]
+	mi := &file_pomona_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +265,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchiveLocation) GetName() string {
@@ -169,6 +282,68 @@ func (x *ArchiveLocation) GetId() uint64 {
 	return 0
 }
 
+func (x *ArchiveLocation) GetRemoval() *ArchiveRemoval {
+	if x != nil {
+		return x.Removal
+	}
+	return nil
+}
+
+type ArchiveRemoval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first failure since the removal was last requested. The leader retries.
+	Error string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// By decision group: the position up to which the remaining locations' history
+	// was read and repaired. The next leader continues there.
+	CheckedPositions []uint64 `protobuf:"varint,2,rep,packed,name=checked_positions,json=checkedPositions,proto3" json:"checked_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ArchiveRemoval) Reset() {
+	*x = ArchiveRemoval{}
+	mi := &file_pomona_v1_archive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveRemoval) ProtoMessage() {}
+
+func (x *ArchiveRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_archive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveRemoval.ProtoReflect.Descriptor instead.
+func (*ArchiveRemoval) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArchiveRemoval) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *ArchiveRemoval) GetCheckedPositions() []uint64 {
+	if x != nil {
+		return x.CheckedPositions
+	}
+	return nil
+}
+
 // UpdateArchiveRequest changes the settings. Repeating it changes nothing.
 type UpdateArchiveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -176,17 +351,19 @@ type UpdateArchiveRequest struct {
 	AddedLocation string `protobuf:"bytes,1,opt,name=added_location,json=addedLocation,proto3" json:"added_location,omitempty"`
 	// The name of a location to remove, or empty.
 	RemovedLocation string `protobuf:"bytes,2,opt,name=removed_location,json=removedLocation,proto3" json:"removed_location,omitempty"`
-	// removed_location is destroyed, so nothing is copied from it or written to it.
+	// The removed locations are destroyed, so nothing is copied from them.
 	IsLost bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// From 0 to 0.01.
 	MaxUnarchivedShare *float64 `protobuf:"fixed64,4,opt,name=max_unarchived_share,json=maxUnarchivedShare,proto3,oneof" json:"max_unarchived_share,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Removed in the same change as removed_location.
+	FurtherRemovedLocations []string `protobuf:"bytes,5,rep,name=further_removed_locations,json=furtherRemovedLocations,proto3" json:"further_removed_locations,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *UpdateArchiveRequest) Reset() {
 	*x = UpdateArchiveRequest{}
-	mi := &file_pomona_v1_archive_proto_msgTypes[2]
+	mi := &file_pomona_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +375,7 @@ func (x *UpdateArchiveRequest) String() string {
 func (*UpdateArchiveRequest) ProtoMessage() {}
 
 func (x *UpdateArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_archive_proto_msgTypes[2]
+	mi := &file_pomona_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +388,7 @@ func (x *UpdateArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArchiveRequest.ProtoReflect.Descriptor instead.
 func (*UpdateArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UpdateArchiveRequest) GetAddedLocation() string {
@@ -242,6 +419,13 @@ func (x *UpdateArchiveRequest) GetMaxUnarchivedShare() float64 {
 	return 0
 }
 
+func (x *UpdateArchiveRequest) GetFurtherRemovedLocations() []string {
+	if x != nil {
+		return x.FurtherRemovedLocations
+	}
+	return nil
+}
+
 type UpdateArchiveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *ArchiveSettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -251,7 +435,7 @@ type UpdateArchiveResponse struct {
 
 func (x *UpdateArchiveResponse) Reset() {
 	*x = UpdateArchiveResponse{}
-	mi := &file_pomona_v1_archive_proto_msgTypes[3]
+	mi := &file_pomona_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +447,7 @@ func (x *UpdateArchiveResponse) String() string {
 func (*UpdateArchiveResponse) ProtoMessage() {}
 
 func (x *UpdateArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_archive_proto_msgTypes[3]
+	mi := &file_pomona_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +460,7 @@ func (x *UpdateArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArchiveResponse.ProtoReflect.Descriptor instead.
 func (*UpdateArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdateArchiveResponse) GetSettings() *ArchiveSettings {
@@ -306,7 +490,7 @@ type NodeArchiveStatus struct {
 
 func (x *NodeArchiveStatus) Reset() {
 	*x = NodeArchiveStatus{}
-	mi := &file_pomona_v1_archive_proto_msgTypes[4]
+	mi := &file_pomona_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +502,7 @@ func (x *NodeArchiveStatus) String() string {
 func (*NodeArchiveStatus) ProtoMessage() {}
 
 func (x *NodeArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_archive_proto_msgTypes[4]
+	mi := &file_pomona_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +515,7 @@ func (x *NodeArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeArchiveStatus.ProtoReflect.Descriptor instead.
 func (*NodeArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeArchiveStatus) GetLocations() []*ArchiveLocationStatus {
@@ -384,7 +568,7 @@ type ArchiveLocationStatus struct {
 
 func (x *ArchiveLocationStatus) Reset() {
 	*x = ArchiveLocationStatus{}
-	mi := &file_pomona_v1_archive_proto_msgTypes[5]
+	mi := &file_pomona_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +580,7 @@ func (x *ArchiveLocationStatus) String() string {
 func (*ArchiveLocationStatus) ProtoMessage() {}
 
 func (x *ArchiveLocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_archive_proto_msgTypes[5]
+	mi := &file_pomona_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +593,7 @@ func (x *ArchiveLocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocationStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveLocationStatus) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_pomona_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ArchiveLocationStatus) GetName() string {
@@ -444,7 +628,7 @@ var File_pomona_v1_archive_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x17pomona/v1/archive.proto\x12\tpomona.v1\x1a\x17pomona/v1/history.proto\"\x97\x02\n" +
+	"\x17pomona/v1/archive.proto\x12\tpomona.v1\x1a\x17pomona/v1/history.proto\"\x90\x03\n" +
 	"\x0fArchiveSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\tlocations\x18\x02 \x03(\v2\x1a.pomona.v1.ArchiveLocationR\tlocations\x12:\n" +
@@ -452,15 +636,29 @@ const file_pomona_v1_archive_proto_rawDesc = "" +
 	"\vis_required\x18\x04 \x01(\bR\n" +
 	"isRequired\x12'\n" +
 	"\x0fremoval_version\x18\x05 \x01(\x04R\x0eremovalVersion\x12*\n" +
-	"\x11added_group_count\x18\x06 \x01(\rR\x0faddedGroupCount\"5\n" +
+	"\x11added_group_count\x18\x06 \x01(\rR\x0faddedGroupCount\x120\n" +
+	"\x06change\x18\a \x01(\v2\x18.pomona.v1.ArchiveChangeR\x06change\x12E\n" +
+	"\x10former_locations\x18\b \x03(\v2\x1a.pomona.v1.ArchiveLocationR\x0fformerLocations\"\xf1\x01\n" +
+	"\rArchiveChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12C\n" +
+	"\x0fadded_locations\x18\x02 \x03(\v2\x1a.pomona.v1.ArchiveLocationR\x0eaddedLocations\x120\n" +
+	"\x14removed_location_ids\x18\x03 \x03(\x06R\x12removedLocationIds\x12\x17\n" +
+	"\ais_lost\x18\x04 \x01(\bR\x06isLost\x12*\n" +
+	"\x11added_group_count\x18\x05 \x01(\rR\x0faddedGroupCount\x12\x14\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\"j\n" +
 	"\x0fArchiveLocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xd1\x01\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x123\n" +
+	"\aremoval\x18\x03 \x01(\v2\x19.pomona.v1.ArchiveRemovalR\aremoval\"S\n" +
+	"\x0eArchiveRemoval\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
+	"\x11checked_positions\x18\x02 \x03(\x04R\x10checkedPositions\"\x8d\x02\n" +
 	"\x14UpdateArchiveRequest\x12%\n" +
 	"\x0eadded_location\x18\x01 \x01(\tR\raddedLocation\x12)\n" +
 	"\x10removed_location\x18\x02 \x01(\tR\x0fremovedLocation\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x125\n" +
-	"\x14max_unarchived_share\x18\x04 \x01(\x01H\x00R\x12maxUnarchivedShare\x88\x01\x01B\x17\n" +
+	"\x14max_unarchived_share\x18\x04 \x01(\x01H\x00R\x12maxUnarchivedShare\x88\x01\x01\x12:\n" +
+	"\x19further_removed_locations\x18\x05 \x03(\tR\x17furtherRemovedLocationsB\x17\n" +
 	"\x15_max_unarchived_share\"O\n" +
 	"\x15UpdateArchiveResponse\x126\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1a.pomona.v1.ArchiveSettingsR\bsettings\"\x93\x02\n" +
@@ -489,26 +687,32 @@ func file_pomona_v1_archive_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_archive_proto_rawDescData
 }
 
-var file_pomona_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_pomona_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_pomona_v1_archive_proto_goTypes = []any{
 	(*ArchiveSettings)(nil),       // 0: pomona.v1.ArchiveSettings
-	(*ArchiveLocation)(nil),       // 1: pomona.v1.ArchiveLocation
-	(*UpdateArchiveRequest)(nil),  // 2: pomona.v1.UpdateArchiveRequest
-	(*UpdateArchiveResponse)(nil), // 3: pomona.v1.UpdateArchiveResponse
-	(*NodeArchiveStatus)(nil),     // 4: pomona.v1.NodeArchiveStatus
-	(*ArchiveLocationStatus)(nil), // 5: pomona.v1.ArchiveLocationStatus
-	(*NodeHistoryStatus)(nil),     // 6: pomona.v1.NodeHistoryStatus
+	(*ArchiveChange)(nil),         // 1: pomona.v1.ArchiveChange
+	(*ArchiveLocation)(nil),       // 2: pomona.v1.ArchiveLocation
+	(*ArchiveRemoval)(nil),        // 3: pomona.v1.ArchiveRemoval
+	(*UpdateArchiveRequest)(nil),  // 4: pomona.v1.UpdateArchiveRequest
+	(*UpdateArchiveResponse)(nil), // 5: pomona.v1.UpdateArchiveResponse
+	(*NodeArchiveStatus)(nil),     // 6: pomona.v1.NodeArchiveStatus
+	(*ArchiveLocationStatus)(nil), // 7: pomona.v1.ArchiveLocationStatus
+	(*NodeHistoryStatus)(nil),     // 8: pomona.v1.NodeHistoryStatus
 }
 var file_pomona_v1_archive_proto_depIdxs = []int32{
-	1, // 0: pomona.v1.ArchiveSettings.locations:type_name -> pomona.v1.ArchiveLocation
-	0, // 1: pomona.v1.UpdateArchiveResponse.settings:type_name -> pomona.v1.ArchiveSettings
-	5, // 2: pomona.v1.NodeArchiveStatus.locations:type_name -> pomona.v1.ArchiveLocationStatus
-	6, // 3: pomona.v1.NodeArchiveStatus.history:type_name -> pomona.v1.NodeHistoryStatus
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: pomona.v1.ArchiveSettings.locations:type_name -> pomona.v1.ArchiveLocation
+	1, // 1: pomona.v1.ArchiveSettings.change:type_name -> pomona.v1.ArchiveChange
+	2, // 2: pomona.v1.ArchiveSettings.former_locations:type_name -> pomona.v1.ArchiveLocation
+	2, // 3: pomona.v1.ArchiveChange.added_locations:type_name -> pomona.v1.ArchiveLocation
+	3, // 4: pomona.v1.ArchiveLocation.removal:type_name -> pomona.v1.ArchiveRemoval
+	0, // 5: pomona.v1.UpdateArchiveResponse.settings:type_name -> pomona.v1.ArchiveSettings
+	7, // 6: pomona.v1.NodeArchiveStatus.locations:type_name -> pomona.v1.ArchiveLocationStatus
+	8, // 7: pomona.v1.NodeArchiveStatus.history:type_name -> pomona.v1.NodeHistoryStatus
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_archive_proto_init() }
@@ -517,14 +721,14 @@ func file_pomona_v1_archive_proto_init() {
 		return
 	}
 	file_pomona_v1_history_proto_init()
-	file_pomona_v1_archive_proto_msgTypes[2].OneofWrappers = []any{}
+	file_pomona_v1_archive_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_archive_proto_rawDesc), len(file_pomona_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -792,8 +792,10 @@ func (x *EnrollPatientsResponse) GetReplacedPositions() []uint32 {
 }
 
 type ResolvePatientsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tokens        []byte                 `protobuf:"bytes,1,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tokens []byte                 `protobuf:"bytes,1,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// Return only unknown_positions. The call then never waits for the archive.
+	OmitsIndexes  bool `protobuf:"varint,2,opt,name=omits_indexes,json=omitsIndexes,proto3" json:"omits_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +835,13 @@ func (x *ResolvePatientsRequest) GetTokens() []byte {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *ResolvePatientsRequest) GetOmitsIndexes() bool {
+	if x != nil {
+		return x.OmitsIndexes
+	}
+	return false
 }
 
 type ResolvePatientsResponse struct {
@@ -2806,9 +2815,10 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x18raised_prior_spend_count\x18\x04 \x01(\rR\x15raisedPriorSpendCount\x12/\n" +
 	"\x13unbounded_positions\x18\x05 \x03(\rR\x12unboundedPositions\x12)\n" +
 	"\x10duplicate_counts\x18\x06 \x03(\rR\x0fduplicateCounts\x12-\n" +
-	"\x12replaced_positions\x18\a \x03(\rR\x11replacedPositions\"0\n" +
+	"\x12replaced_positions\x18\a \x03(\rR\x11replacedPositions\"U\n" +
 	"\x16ResolvePatientsRequest\x12\x16\n" +
-	"\x06tokens\x18\x01 \x01(\fR\x06tokens\"o\n" +
+	"\x06tokens\x18\x01 \x01(\fR\x06tokens\x12#\n" +
+	"\romits_indexes\x18\x02 \x01(\bR\fomitsIndexes\"o\n" +
 	"\x17ResolvePatientsResponse\x12'\n" +
 	"\x0fpatient_indexes\x18\x01 \x03(\rR\x0epatientIndexes\x12+\n" +
 	"\x11unknown_positions\x18\x02 \x03(\rR\x10unknownPositions\".\n" +

@@ -295,7 +295,7 @@ type CatalogCommand_AdvanceCeilingCursor struct {
 
 type CatalogCommand_UpdateArchive struct {
 	// Stale unless its version follows that of the placement's settings, or it
-	// equals them. The proposer has written it to every location.
+	// equals them.
 	UpdateArchive *v1.ArchiveSettings `protobuf:"bytes,80,opt,name=update_archive,json=updateArchive,proto3,oneof"`
 }
 

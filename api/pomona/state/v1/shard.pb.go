@@ -1721,9 +1721,12 @@ func (x *ShardDecision) GetAbortedBitmap() []byte {
 }
 
 type Resolve struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
-	TokenDigests  []byte                 `protobuf:"bytes,2,opt,name=token_digests,json=tokenDigests,proto3" json:"token_digests,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Hospital     string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	TokenDigests []byte                 `protobuf:"bytes,2,opt,name=token_digests,json=tokenDigests,proto3" json:"token_digests,omitempty"`
+	// No index of the result leaves the ledger, so it does not wait for the
+	// archive. The state machine ignores this field.
+	IsInternal    bool `protobuf:"varint,3,opt,name=is_internal,json=isInternal,proto3" json:"is_internal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1770,6 +1773,13 @@ func (x *Resolve) GetTokenDigests() []byte {
 		return x.TokenDigests
 	}
 	return nil
+}
+
+func (x *Resolve) GetIsInternal() bool {
+	if x != nil {
+		return x.IsInternal
+	}
+	return false
 }
 
 type GetBalance struct {
@@ -4357,10 +4367,12 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"cost_units\x18\x02 \x03(\x04R\tcostUnits\x122\n" +
 	"\x15uncharged_patient_set\x18\x03 \x01(\fR\x13unchargedPatientSet\x12%\n" +
-	"\x0eaborted_bitmap\x18( \x01(\fR\rabortedBitmap\"J\n" +
+	"\x0eaborted_bitmap\x18( \x01(\fR\rabortedBitmap\"k\n" +
 	"\aResolve\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12#\n" +
-	"\rtoken_digests\x18\x02 \x01(\fR\ftokenDigests\"x\n" +
+	"\rtoken_digests\x18\x02 \x01(\fR\ftokenDigests\x12\x1f\n" +
+	"\vis_internal\x18\x03 \x01(\bR\n" +
+	"isInternal\"x\n" +
 	"\n" +
 	"GetBalance\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +

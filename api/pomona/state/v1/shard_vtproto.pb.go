@@ -2202,6 +2202,16 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsInternal {
+		i--
+		if m.IsInternal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.TokenDigests) > 0 {
 		i -= len(m.TokenDigests)
 		copy(dAtA[i:], m.TokenDigests)
@@ -5501,6 +5511,9 @@ func (m *Resolve) SizeVT() (n int) {
 	l = len(m.TokenDigests)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsInternal {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11284,6 +11297,26 @@ func (m *Resolve) UnmarshalVT(dAtA []byte) error {
 				m.TokenDigests = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInternal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInternal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

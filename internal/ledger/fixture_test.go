@@ -53,7 +53,10 @@ type fixture struct {
 }
 
 func startFixture(t testing.TB, topology localcluster.Topology) *fixture {
-	cluster := ledgertest.Start(t, topology)
+	return newFixture(t, ledgertest.Start(t, topology))
+}
+
+func newFixture(t testing.TB, cluster *ledgertest.Cluster) *fixture {
 	f := &fixture{
 		Cluster: cluster, t: t, ctx: t.Context(),
 		operator:   cluster.NewClient("operator/admin"),

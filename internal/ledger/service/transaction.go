@@ -188,7 +188,7 @@ func (service *Service) CommitBudget(ctx context.Context, request *pomonav1.Comm
 	}
 	uncharged, err := service.encodeUncharged(ctx, group, id, request.UnchargedPatients)
 	if err != nil {
-		return nil, err
+		return nil, service.explainDroppedKey(ctx, id, err)
 	}
 	commit := &statev1.Commit{Subject: decision.MakeTransactionSubject(id), RequestDigest: hashRequest(request)}
 	commit.Sampled = isSampled(request.Mechanism)

@@ -337,8 +337,20 @@ func (f *twins) runRandomCommands(count int) {
 	}
 }
 
-// runSealer runs steps until one has no work.
+// confirmDecisions empties the queues of the shards.
+func (f *twins) confirmDecisions() {
+	for _, queue := range f.getState().Queues {
+		f.apply(&statev1.ConfirmSettlement{Cursors: []*statev1.ShardCursor{{Shard: queue.Shard, Cursor: queue.EndPosition}}})
+	}
+}
+
+// runSealer settles every decision, and runs steps until one has no work.
 func (f *twins) runSealer() error {
+	f.confirmDecisions()
+	return f.runSealerSteps()
+}
+
+func (f *twins) runSealerSteps() error {
 	for {
 		if hasWorked, err := f.sealer.RunStep(f.t.Context(), f.now); !hasWorked {
 			return err

@@ -122,6 +122,40 @@ func TestNothingIsDroppedWithoutTwoCopiesOrWithinTheWindow(t *testing.T) {
 	}
 }
 
+func TestRecordStaysUntilEveryShardHasSettledIt(t *testing.T) {
+	t.Parallel()
+	const settledCount, stoppedShard = 40, 1
+	f := newTwins(t, 1, 2, smallWindow).start()
+	// The running shard lags by one decision, as under load, so no step finds its queue empty.
+	commitTransactions := func(count int) {
+		for range count {
+			f.apply(&statev1.Commit{Subject: f.reserveTransaction(f.makeOpening(fmt.Sprint("key-", f.lastID)), patient.NewSet(1))})
+			f.apply(&statev1.ConfirmSettlement{Cursors: []*statev1.ShardCursor{{Cursor: f.getState().Queues[0].EndPosition - 1}}})
+			testutil.RequireNoError(t, f.runSealerSteps())
+		}
+	}
+	commitTransactions(settledCount)
+	open := f.makeOpening("unsettled")
+	open.Shards = []uint32{0, stoppedShard}
+	f.apply(&statev1.Commit{Subject: f.reserveTransaction(open, patient.NewSet(1))})
+	commitTransactions(150)
+	if position := f.getState().Sealed.DroppedPosition; position == 0 || position > settledCount {
+		t.Errorf("%d records are dropped during the outage, expected 1 to %d", position, settledCount)
+	}
+	// A new leader has not seen the earlier states.
+	f.sealer = &Sealer{Query: f.sealer.Query, Propose: f.sealer.Propose, OpenStore: f.sealer.OpenStore, Window: f.sealer.Window}
+	commitTransactions(10)
+	if result := f.apply(open); result.Outcome.GetState() != pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED {
+		t.Errorf("the retry of the unsettled key has the result %v, expected its commit", result)
+	}
+
+	f.apply(&statev1.ConfirmSettlement{Cursors: []*statev1.ShardCursor{{Shard: stoppedShard, Cursor: 1}}})
+	commitTransactions(2)
+	if position := f.getState().Sealed.DroppedPosition; position <= settledCount {
+		t.Errorf("%d records are dropped after the settlement, expected more than %d", position, settledCount)
+	}
+}
+
 // damageObject alters the oldest object of a kind in some locations, and returns its name.
 func (f *twins) damageObject(kind string, locationNumbers ...int) (name string) {
 	name = f.locations[0].findName(kind)

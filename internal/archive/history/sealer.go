@@ -49,6 +49,25 @@ type Sealer struct {
 
 	// oldest is the segment that was last found to be in the window. It saves reading its indexes at every step.
 	oldest *statev1.HistoryObject
+	// Every shard has settled the first settledCount records. It will have settled those of awaited once it has confirmed
+	// the decisions that were queued then.
+	settledCount uint64
+	awaited      *statev1.HistoryPage
+}
+
+// advanceSettledCount takes the group's current state. A record and its decisions are added by one command, so the
+// decisions of a state's records are confirmed, or in that state's queues.
+func (sealer *Sealer) advanceSettledCount(state *statev1.HistoryPage) {
+	isUnconfirmed := func(awaited *statev1.QueueRange) bool {
+		return slices.ContainsFunc(state.Queues, func(current *statev1.QueueRange) bool {
+			return current.Shard == awaited.Shard && current.FirstPosition < awaited.EndPosition
+		})
+	}
+	if len(state.Queues) == 0 {
+		sealer.settledCount, sealer.awaited = state.RecordCount, state
+	} else if !slices.ContainsFunc(sealer.awaited.GetQueues(), isUnconfirmed) {
+		sealer.settledCount, sealer.awaited = sealer.awaited.GetRecordCount(), state
+	}
 }
 
 // getSegmentRecordCount keeps the unsealed records within half of the window, so that they never delay a drop.
@@ -62,6 +81,7 @@ func (sealer *Sealer) RunStep(ctx context.Context, now time.Time) (hasWorked boo
 	if err != nil {
 		return false, err
 	}
+	sealer.advanceSettledCount(state)
 	// A failure to drop must not stop the sealing, on which quick lookups depend.
 	hasDropped, dropErr := sealer.dropRecords(ctx, state, now)
 	roots, end := state.Sealed.GetRoots(), decision.GetSealedEnd(state.Sealed)
@@ -197,7 +217,8 @@ func (sealer *Sealer) readAccessRecords(ctx context.Context, object *statev1.His
 	}
 }
 
-// dropRecords drops up to fanOut of the oldest segments that have left the window.
+// dropRecords drops up to fanOut of the oldest segments that have left the window. A record stays in the window until
+// every shard has settled it, because a shard releases a hold when another transaction has the same key.
 func (sealer *Sealer) dropRecords(ctx context.Context, state *statev1.HistoryPage, now time.Time) (hasDropped bool, err error) {
 	dropped := &statev1.DropHistory{EndPosition: state.Sealed.GetDroppedPosition(), EndSequence: state.Sealed.GetDroppedSequence()}
 	// A key's clock may be ahead by half of the window's age, and no key of the other half is refused.
@@ -206,7 +227,8 @@ func (sealer *Sealer) dropRecords(ctx context.Context, state *statev1.HistoryPag
 		return object.EndPosition > dropped.EndPosition || object.EndSequence > dropped.EndSequence
 	}
 	isInWindow := func(object *statev1.HistoryObject) bool {
-		return state.RecordCount-object.EndPosition < sealer.Window.RecordCount || object.EndTimeUnixMs > now.Add(-sealer.Window.MinAge).UnixMilli()
+		return object.EndPosition > sealer.settledCount ||
+			state.RecordCount-object.EndPosition < sealer.Window.RecordCount || object.EndTimeUnixMs > now.Add(-sealer.Window.MinAge).UnixMilli()
 	}
 	for range fanOut {
 		roots := state.Sealed.GetRoots()

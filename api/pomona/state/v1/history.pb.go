@@ -610,6 +610,8 @@ type HistoryPage struct {
 	// Serialized TransactionAccessRecords, and the sequence number of each.
 	AccessRecords [][]byte `protobuf:"bytes,5,rep,name=access_records,json=accessRecords,proto3" json:"access_records,omitempty"`
 	Sequences     []uint64 `protobuf:"varint,6,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// The queues that are not empty, in order of shard.
+	Queues        []*QueueRange `protobuf:"bytes,7,rep,name=queues,proto3" json:"queues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,75 @@ func (x *HistoryPage) GetSequences() []uint64 {
 	return nil
 }
 
+func (x *HistoryPage) GetQueues() []*QueueRange {
+	if x != nil {
+		return x.Queues
+	}
+	return nil
+}
+
+// QueueRange is the half-open range of the decisions that a shard has yet to
+// confirm, by position in its queue.
+type QueueRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FirstPosition uint64                 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	EndPosition   uint64                 `protobuf:"varint,3,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueRange) Reset() {
+	*x = QueueRange{}
+	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueRange) ProtoMessage() {}
+
+func (x *QueueRange) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueRange.ProtoReflect.Descriptor instead.
+func (*QueueRange) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *QueueRange) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *QueueRange) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *QueueRange) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
 // DeriveSalts returns, in audit_records, the salt of each outcome's subject.
 type DeriveSalts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -696,7 +767,7 @@ type DeriveSalts struct {
 
 func (x *DeriveSalts) Reset() {
 	*x = DeriveSalts{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +779,7 @@ func (x *DeriveSalts) String() string {
 func (*DeriveSalts) ProtoMessage() {}
 
 func (x *DeriveSalts) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +792,7 @@ func (x *DeriveSalts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveSalts.ProtoReflect.Descriptor instead.
 func (*DeriveSalts) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeriveSalts) GetOutcomes() []*v1.Outcome {
@@ -748,7 +819,7 @@ type SealedLookup struct {
 
 func (x *SealedLookup) Reset() {
 	*x = SealedLookup{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +831,7 @@ func (x *SealedLookup) String() string {
 func (*SealedLookup) ProtoMessage() {}
 
 func (x *SealedLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +844,7 @@ func (x *SealedLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedLookup.ProtoReflect.Descriptor instead.
 func (*SealedLookup) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SealedLookup) GetHistory() *SealedHistory {
@@ -844,14 +915,20 @@ const file_pomona_state_v1_history_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xee\x01\n" +
+	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xa3\x02\n" +
 	"\vHistoryPage\x126\n" +
 	"\x06sealed\x18\x01 \x01(\v2\x1e.pomona.state.v1.SealedHistoryR\x06sealed\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12%\n" +
 	"\x0efloor_sequence\x18\x03 \x01(\x04R\rfloorSequence\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12%\n" +
 	"\x0eaccess_records\x18\x05 \x03(\fR\raccessRecords\x12\x1c\n" +
-	"\tsequences\x18\x06 \x03(\x04R\tsequences\"=\n" +
+	"\tsequences\x18\x06 \x03(\x04R\tsequences\x123\n" +
+	"\x06queues\x18\a \x03(\v2\x1b.pomona.state.v1.QueueRangeR\x06queues\"l\n" +
+	"\n" +
+	"QueueRange\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12!\n" +
+	"\fend_position\x18\x03 \x01(\x04R\vendPosition\"=\n" +
 	"\vDeriveSalts\x12.\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x12.pomona.v1.OutcomeR\boutcomes\"\xb0\x01\n" +
 	"\fSealedLookup\x128\n" +
@@ -872,7 +949,7 @@ func file_pomona_state_v1_history_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_history_proto_rawDescData
 }
 
-var file_pomona_state_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_pomona_state_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_pomona_state_v1_history_proto_goTypes = []any{
 	(*HistoryObject)(nil),    // 0: pomona.state.v1.HistoryObject
 	(*HistoryIndex)(nil),     // 1: pomona.state.v1.HistoryIndex
@@ -883,10 +960,11 @@ var file_pomona_state_v1_history_proto_goTypes = []any{
 	(*DropHistory)(nil),      // 6: pomona.state.v1.DropHistory
 	(*ReadHistory)(nil),      // 7: pomona.state.v1.ReadHistory
 	(*HistoryPage)(nil),      // 8: pomona.state.v1.HistoryPage
-	(*DeriveSalts)(nil),      // 9: pomona.state.v1.DeriveSalts
-	(*SealedLookup)(nil),     // 10: pomona.state.v1.SealedLookup
-	(*v1.Outcome)(nil),       // 11: pomona.v1.Outcome
-	(*v1.TransactionID)(nil), // 12: pomona.v1.TransactionID
+	(*QueueRange)(nil),       // 9: pomona.state.v1.QueueRange
+	(*DeriveSalts)(nil),      // 10: pomona.state.v1.DeriveSalts
+	(*SealedLookup)(nil),     // 11: pomona.state.v1.SealedLookup
+	(*v1.Outcome)(nil),       // 12: pomona.v1.Outcome
+	(*v1.TransactionID)(nil), // 13: pomona.v1.TransactionID
 }
 var file_pomona_state_v1_history_proto_depIdxs = []int32{
 	0,  // 0: pomona.state.v1.HistoryIndex.children:type_name -> pomona.state.v1.HistoryObject
@@ -894,14 +972,15 @@ var file_pomona_state_v1_history_proto_depIdxs = []int32{
 	0,  // 2: pomona.state.v1.SealedHistory.roots:type_name -> pomona.state.v1.HistoryObject
 	0,  // 3: pomona.state.v1.SealHistory.root:type_name -> pomona.state.v1.HistoryObject
 	3,  // 4: pomona.state.v1.HistoryPage.sealed:type_name -> pomona.state.v1.SealedHistory
-	11, // 5: pomona.state.v1.DeriveSalts.outcomes:type_name -> pomona.v1.Outcome
-	3,  // 6: pomona.state.v1.SealedLookup.history:type_name -> pomona.state.v1.SealedHistory
-	12, // 7: pomona.state.v1.SealedLookup.redacted_id:type_name -> pomona.v1.TransactionID
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 5: pomona.state.v1.HistoryPage.queues:type_name -> pomona.state.v1.QueueRange
+	12, // 6: pomona.state.v1.DeriveSalts.outcomes:type_name -> pomona.v1.Outcome
+	3,  // 7: pomona.state.v1.SealedLookup.history:type_name -> pomona.state.v1.SealedHistory
+	13, // 8: pomona.state.v1.SealedLookup.redacted_id:type_name -> pomona.v1.TransactionID
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_history_proto_init() }
@@ -915,7 +994,7 @@ func file_pomona_state_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_history_proto_rawDesc), len(file_pomona_state_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,6 +117,16 @@ func (group *Group) GetPendingCursors() map[uint32]uint64 {
 	return cursorsByShard
 }
 
+// ListQueues returns the range of each queue that has unconfirmed decisions, in order of shard.
+func (group *Group) ListQueues() (ranges []*statev1.QueueRange) {
+	for shard := range group.queues {
+		if queue := &group.queues[shard]; len(queue.decisions) > 0 {
+			ranges = append(ranges, &statev1.QueueRange{Shard: uint32(shard), FirstPosition: queue.cursor, EndPosition: queue.getEnd()})
+		}
+	}
+	return ranges
+}
+
 // confirmSettlement discards the decisions that shards have durably applied.
 func (group *Group) confirmSettlement(command *statev1.ConfirmSettlement) *statev1.DecisionResult {
 	if rejection := group.validateCursors(command.Cursors); rejection != nil {

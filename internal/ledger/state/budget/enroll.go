@@ -72,7 +72,7 @@ func (batch *declarationBatch) enrollDigests(command *statev1.Enroll, digests []
 			response.EnrolledCount++
 			if isRestored || hasEarlyWithdrawals {
 				shard.applyEarlierCalls(slot, digest)
-				shard.chargeGap(slot, gapUnits)
+				shard.chargeBound(slot, gapUnits)
 			}
 		}
 		index, isConflict := patient.MakeIndex(shard.id, slot), shard.policyIDs[slot] != uint8(policy.Id)

@@ -11,6 +11,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
 // A gap is a time of which a restore had no log: a missing part of the archive, or the time after a backup of version 2
@@ -42,8 +43,8 @@ func (shard *Shard) chargeGap(slot uint32, units uint64) {
 	chargedUnits := min(units, *balance)
 	*balance -= chargedUnits
 	shard.dirtyPages[slot/pageSlotCount] = true
-	// The total of an itemized patient can fall, which returns allowance, so the charge must displace it. A single value was
-	// in force throughout the gap, so the patient could not spend that part.
+	// The total of an itemized patient can fall, which returns allowance, so the charge must displace it. A single value falls
+	// only through a correction, which is archived before any hold can use it. See [Shard.chargeBound] for a gap.
 	index := patient.MakeIndex(shard.id, slot)
 	if units > chargedUnits && (shard.withExcess.Contains(index) || shard.itemized.Contains(index) && shard.hasThirdVersion()) {
 		shard.priorSpendUnits[slot] -= min(units-chargedUnits, shard.priorSpendUnits[slot])
@@ -53,6 +54,19 @@ func (shard *Shard) chargeGap(slot uint32, units uint64) {
 			shard.chargePriorSpend(index, totalUnits)
 		}
 	}
+}
+
+// chargeBound is [Shard.chargeGap] for units that include a gap's bound. The gap may have had a correction, so the patient may
+// have spent what any prior spend now withholds. A single value that the charge displaces moves to a record, which keeps
+// its units. Repeating the correction then returns only what the bound does not need.
+func (shard *Shard) chargeBound(slot uint32, units uint64) {
+	index := patient.MakeIndex(shard.id, slot)
+	if shard.priorSpendUnits[slot] > 0 && units > shard.readBalance(index) && !shard.itemized.Contains(index) && shard.hasFifthVersion() {
+		shard.store.Set(makePriorSpendKey(index), statestore.Marshal(shard.readPriorSpend(index)))
+		shard.itemized.Add(index)
+		shard.entryColumn.setNumbers(slot, nil)
+	}
+	shard.chargeGap(slot, units)
 }
 
 // computeGapUnits returns what all restores charge to a new patient of policy.

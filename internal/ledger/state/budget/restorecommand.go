@@ -58,10 +58,18 @@ func (shard *Shard) restoreShard(command *statev1.RestoreShard) *statev1.ShardRe
 			unitsByPolicy[id] = accounting.AddUnits(unitsByPolicy[id], computeBoundUnits(bound, policy))
 		}
 	}
+	chargePatient := shard.chargeGap
+	if bound != nil {
+		chargePatient = shard.chargeBound
+		// Only the entries of version 4 can move to a record unchanged.
+		for shard.hasFifthVersion() && shard.countUnmigratedSlots() > 0 {
+			shard.migratePriorSpend()
+		}
+	}
 	for slot := range shard.iteratePatientSlots {
 		// A duplicate has been denied since an archived command, so it has no unarchived hold.
 		if !shard.duplicates.Contains(patient.MakeIndex(shard.id, slot)) {
-			shard.chargeGap(slot, unitsByPolicy[shard.policyIDs[slot]])
+			chargePatient(slot, unitsByPolicy[shard.policyIDs[slot]])
 		}
 	}
 	shard.store.Set([]byte(restoreHistoryKey), statestore.Marshal(&statev1.RestoreHistoryRecord{Restores: append(restores, &statev1.RestoreRecord{

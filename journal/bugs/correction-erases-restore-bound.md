@@ -1,0 +1,10 @@
+# A repeated correction returned a restore's stated bound
+
+- **Found by:** a model tester.
+- **How it showed:** A patient's prior spend of 4.8 was corrected to 0 after the last backup, and transactions charged 3.06. After a restore with a true `--unrecorded-share` and the repeated correction, the patient spent 145% of the allowance.
+- **Cause:** The restore charged as much of the bound as remained, and forgot the rest if the patient had a single value. It assumed that such a value was in force throughout the gap, which stopped being true when corrections were added.
+- **Fix:** From version 5, a bound displaces any prior spend. The value moves to a record, and its uncharged part is an excess, as it was for patients with several entries. The same holds for a patient who enrolls after the restore.
+- **Rejected:** Doing so for `max_unarchived_share` too. A correction is archived before a hold can use it, so that is not needed, and every restore would report each exhausted patient with prior spend as overspent. Changing the restores of versions 2 and 3, whose gaps had no corrections.
+- **Cost:** One record for each patient with prior spend whom the bound exhausts. Repeating that patient's import reports a conflict.
+- **Limit:** A restore that version 4 has already made did not store what it left uncharged.
+- **Tests:** `TestCorrectionAfterARestoreReturnsNoneOfTheBound`, `TestRestoreWithoutAGapDisplacesNoSingleValue`.

@@ -45,12 +45,11 @@ func (update *Update) GetDeadlines() (marginTime, deadline time.Time) {
 // CountUnfinishedPatients returns the number of GetPatients that have neither a result nor a failure.
 func (update *Update) CountUnfinishedPatients() int { return update.update.CountUnfinishedPatients() }
 
-// CountZeroedPatients returns the number of GetPatients that have failed or have no finite result. It is valid until Seal, and must not
-// leave the hospital.
+// CountZeroedPatients returns the number of GetPatients that have failed or have no finite result. It must not leave the hospital.
 func (update *Update) CountZeroedPatients() int { return update.update.CountZeroedPatients() }
 
 // AddGradient clips the gradient over all of one patient's records, and adds it if the patient is sampled. gradient has
-// the layout of the model's GetWeights, and is not retained. One that is not finite counts as zero.
+// the layout of the model's GetWeights, and is not retained. One that is not finite is left out of the sum and its count.
 // A patient who is not in GetPatients, or was already added, is an error, as is a call after the deadline.
 func (update *Update) AddGradient(patient PatientIndex, gradient []float32) error {
 	return update.update.AddGradient(patient, gradient)
@@ -70,14 +69,14 @@ func (update *Update) AddFailures(patients []PatientIndex) error {
 }
 
 // AddNonFiniteResults reports patients whose result has a NaN or an infinity, for a trainer that clips its own batches. They are
-// finished, and count as zero. Unlike failures they never cause a dropout, because the weights decide them.
+// finished, and count as zero.
 func (update *Update) AddNonFiniteResults(patients []PatientIndex) error {
 	return update.update.AddNonFiniteResults(patients)
 }
 
-// AddGradients calls computeGradient for each of GetPatients, from at least 16 and at least GOMAXPROCS goroutines, and adds the
-// results. A patient whose call fails, panics or returns the wrong length counts as zero, and is counted in the log. One whose call
-// returns a timeout is unfinished: [context.DeadlineExceeded], or an error whose Timeout method reports true. Wrap one of them around
+// AddGradients calls computeGradient for each of GetPatients that is unfinished, from at least 16 and at least GOMAXPROCS goroutines, and
+// adds the results. A patient whose call fails, panics or returns the wrong length counts as zero, and is counted in the log. One whose
+// call returns a timeout is unfinished: [context.DeadlineExceeded], or an error whose Timeout method reports true. Wrap one of them around
 // any other error that another patient may have caused, such as a busy database's.
 //
 // No call has a timeout of its own. AddGradients returns by the deadline, with [ErrTrainerTooSlow] if the rule of [Update.Train] is
@@ -151,11 +150,11 @@ func (update *Update) AddClippedSumAt(offset int, gradientSum []float64, patient
 // Train calls trainer, and returns by the deadline. The update is kept if trainer returns nil before then. It is also kept if at the
 // deadline all patients have finished, or all but one had by the middle of the training time. That one counts as zero.
 //
-// Otherwise the client drops out uncharged and Train returns the cause. Until the study's first update is kept, it also does if every
-// one of several patients has failed. With Timing.SkipUnsampled at a sampling rate below 1, Train is required before Seal, and it
-// empties the update instead, without an error.
+// Otherwise the client drops out uncharged and Train returns the cause. No number of failed patients causes that.
+// With Timing.SkipUnsampled at a sampling rate below 1, Train is required before Seal, and it empties the update instead, without an error.
 //
-// A trainer that returns nil has skipped its remaining patients on purpose. So one that stops for lack of time must return an error.
+// A trainer that returns nil has skipped its remaining patients, as by [Update.OmitPatients]. So one that stops for lack of time must
+// return an error.
 func (update *Update) Train(ctx context.Context, model *Model, trainer Trainer) error {
 	return update.update.Train(ctx, model, trainer.adaptToAgent)
 }

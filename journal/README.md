@@ -31,6 +31,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Hospitals' own accounts](hospital-accounts.md)
 - [A strict account pays only for masked updates](unmasked-holds.md)
 - [Assigning each patient to one client](patient-assignment.md)
+- [One table for a patient's effect](patient-outcomes.md)
 - [Evaluation rounds](evaluation-rounds.md)
 - [Rounds of nearly pure noise](noisy-rounds.md)
 - [Review of the privacy and cryptographic code](privacy-review.md)

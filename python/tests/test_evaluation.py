@@ -88,12 +88,31 @@ def test_regression_omits_nan_targets_and_keeps_a_negative_loss(loss_function, v
     assert (rows["loss"] < 0).all() == isinstance(loss_function, nn.PoissonNLLLoss)
 
 
-@pytest.mark.parametrize(("last_input", "last_target"), [(1, -1), (1, 2), (math.nan, 1)])
-def test_patient_with_an_invalid_value_counts_as_zero(last_input, last_target, vectorize):
+@pytest.mark.parametrize(
+    ("loss_function", "activation", "last_input", "last_target"),
+    [
+        (nn.BCEWithLogitsLoss(), torch.clone, 1, -1),
+        (nn.BCEWithLogitsLoss(), torch.clone, 1, 2),
+        (nn.BCEWithLogitsLoss(), torch.clone, math.nan, 1),
+        (nn.BCELoss(), torch.sigmoid, math.nan, 1),
+    ],
+)
+def test_agent_gets_the_rows_of_a_patient_with_an_invalid_value(
+    loss_function, activation, last_input, last_target, vectorize
+):
     dataset = TensorDataset(*(torch.tensor([1.0] * 5 + [value])[:, None] for value in (last_input, last_target)))
-    trainer = create_trainer(build_identity(1), dataset, nn.BCEWithLogitsLoss(), "binary", vectorize)
-    assert trainer.run_round()["patient"].tolist() == [0, 0, 0, 1]
-    assert trainer.zeroed_counts == {"invalid metrics": 1}
+    trainer = create_trainer(build_identity(1, activation), dataset, loss_function, "binary", vectorize)
+    rows = trainer.run_round()
+    assert rows["patient"].tolist() == sorted(OWNERS)
+    assert not trainer.zeroed_counts
+    assert rows["label"][-1] == last_target
+    assert math.isnan(rows["loss"][-1]) == math.isnan(rows["prediction"][-1]) == math.isnan(last_input)
+
+
+def test_nan_logits_predict_no_class(vectorize):
+    dataset = TensorDataset(torch.full((6, 3), math.nan), torch.zeros(6, dtype=torch.long))
+    rows = create_trainer(build_identity(3), dataset, nn.CrossEntropyLoss(), "multiclass", vectorize).run_round()
+    assert [math.isnan(prediction) for prediction in rows["prediction"]] == [True] * 6
 
 
 def test_gradient_norms_are_those_of_training(vectorize):

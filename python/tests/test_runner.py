@@ -248,7 +248,7 @@ def test_hostile_and_failing_bundles_fail_alone_and_uncharged(consortium: Consor
 
     # This one passes the checks on fictitious patients, joins, and then fails for every real one.
     in_round = TRAINER.replace("    return (model", "    assert patient['y'][0] == 3\n    return (model")
-    consortium.submit_study("in-round", in_round, data__where="x > 0", join_timeout="2s", upload_timeout="6s")
+    consortium.submit_study("in-round", in_round, data__where="x > 0", round_count=100)
     consortium.submit_study("broken", "raise RuntimeError('always')")
     first = consortium.wait_for_status("broken", "failing")
     start_time = time.monotonic()
@@ -257,10 +257,11 @@ def test_hostile_and_failing_bundles_fail_alone_and_uncharged(consortium: Consor
     assert "RuntimeError: always" in Path(status["log"]).read_text()
     text = consortium.print_text("agent", "status")
     assert "\nbroken: the program exited with code 1; its last output was: RuntimeError: always\n" in text
-    consortium.wait_for_status("in-round", lambda status: "patients failed" in status.get("cause", ""))
-    for name in "broken", "in-round":
-        assert consortium.get_status(name)["upload_count"] == 0
-        assert consortium.run_command("admin", "study", "show", name)["charged_round_count"] == 0
+    assert consortium.get_status("broken")["upload_count"] == 0
+    assert consortium.run_command("admin", "study", "show", "broken")["charged_round_count"] == 0
+    # A dropout would reveal that no patient has a result, so the program is stopped after one charged round.
+    status = consortium.wait_for_status("in-round", lambda status: "no finite result" in status.get("cause", ""))
+    check_upload_count(consortium, "in-round", status["upload_count"], 1)
 
     consortium.wait_for_upload("neighbor")
     assert consortium.get_status("neighbor")["process_id"] == neighbor["process_id"]

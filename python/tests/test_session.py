@@ -18,7 +18,7 @@ from pomona._study import Grouping, Round, _logger
 class ScriptedStudy(pomona.Study):
     """Has one round for each list of ledger indexes, and records the sum of each."""
 
-    name, clip_norm, result = "study", 100, None
+    name, clip_norm, result, first_round = "study", 100, None, 1
 
     def __init__(self, rounds):
         self.shapes, self.sums, self.is_over = {"1.weight": (1, 8)}, [], threading.Event()
@@ -32,8 +32,8 @@ class ScriptedStudy(pomona.Study):
         return {"is_expired": False}, b""
 
     def __iter__(self):
-        for indexes in self._rounds:
-            header = {"round": 1, "attempt": 1, "is_evaluation": False, "seconds_left": 3600}
+        for number, indexes in enumerate(self._rounds, self.first_round):
+            header = {"round": number, "attempt": 1, "is_evaluation": False, "seconds_left": 3600}
             payload = bytearray(32) + np.array(indexes, "<u4").tobytes() + b"\1" * len(indexes)
             yield Round(self, header | {"patient_count": len(indexes)}, payload)
         self.is_over.set()
@@ -76,6 +76,13 @@ def test_empty_round_does_not_shift_the_masks_of_later_rounds():
     first_sums, second_sums = (run_session(ScriptedStudy([indexes, [0], [0]])) for indexes in ([], [0]))
     assert first_sums == second_sums[1:]
     assert first_sums[0] != first_sums[1]
+
+
+def test_restarted_program_continues_with_new_masks():
+    torch.manual_seed(0)
+    (restarted := ScriptedStudy([[0]])).first_round = 2
+    first_sum, second_sum = run_session(ScriptedStudy([[0], [0]]))
+    assert run_session(restarted) == [second_sum] != [first_sum]
 
 
 def test_new_ledger_indexes_keep_each_patients_records():

@@ -138,6 +138,8 @@ def test_command_serves_any_program(write_file, tmp_path):
             for current in study:
                 if current.is_evaluation:
                     current.add_evaluation(current.patients[0], current.number / 2)
+                else:
+                    current.add_gradient(current.patients[0], {"weight": [0]})
         output = process.stdout.read()
     assert re.search(r"\n2 +all +loss +1 +\S+ \[\S+, \S+\]\n", output), output
     assert re.search(r"\n3 +all +loss +2 +not evaluated\n", output), output

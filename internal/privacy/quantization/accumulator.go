@@ -27,10 +27,9 @@ const (
 // rounded. The worst-case error of a float64 sum grows with the square of the
 // patient count, and the sensitivity would have to include it.
 type Accumulator struct {
-	clipNorm       float64
-	gradientSum    []int64 // has capacity for the count coordinate
-	patientCount   int
-	nonFiniteCount int
+	clipNorm     float64
+	gradientSum  []int64 // has capacity for the count coordinate
+	patientCount int
 }
 
 // NewAccumulator returns an empty accumulator, which can serve every round of a study.
@@ -44,20 +43,16 @@ func NewAccumulator(parameterCount int, clipNorm float64) (*Accumulator, error) 
 // Reset empties the accumulator and keeps its buffer.
 func (accumulator *Accumulator) Reset() {
 	clear(accumulator.gradientSum)
-	accumulator.patientCount, accumulator.nonFiniteCount = 0, 0
+	accumulator.patientCount = 0
 }
 
 // GetPatientCount returns the number of patients added. It reveals the sampling
 // coins, so it must not leave the client.
 func (accumulator *Accumulator) GetPatientCount() int { return accumulator.patientCount }
 
-// GetNonFiniteCount returns the number of patients whose gradient counted as zero.
-// It must not leave the hospital.
-func (accumulator *Accumulator) GetNonFiniteCount() int { return accumulator.nonFiniteCount }
-
 // AddGradient clips the gradient over all of one patient's records and adds it.
-// A gradient with a NaN or an infinity counts as zero, and the patient is still
-// counted. No error depends on the values in gradient.
+// A gradient with a NaN or an infinity changes neither the sum nor the patient
+// count. No error depends on the values in gradient.
 func (accumulator *Accumulator) AddGradient(gradient []float32) error {
 	if err := accumulator.checkGradientLength(len(gradient)); err != nil {
 		return err
@@ -88,11 +83,10 @@ func (accumulator *Accumulator) AddSegments(segments []Segment) error {
 	if err := accumulator.checkPatientCount(1); err != nil {
 		return err
 	}
-	accumulator.patientCount++
 	if !(norm <= math.MaxFloat64) {
-		accumulator.nonFiniteCount++
 		return nil
 	}
+	accumulator.patientCount++
 	scale := fixedPointOne / max(norm, accumulator.clipNorm)
 	for _, segment := range segments {
 		kernel.AddTruncated(accumulator.gradientSum[segment.Offset:][:len(segment.Values)], segment.Values, scale)

@@ -128,9 +128,13 @@ func TestAddGradientClipsExtremeValues(t *testing.T) {
 		{1, []float32{1, float32(math.Inf(-1))}, [2]float64{}},
 	} {
 		accumulator := accumulateGradients(t, Settings{ParameterCount: 2, ClipNorm: testCase.clipNorm}, testCase.gradient)
+		expectedCount := 1
+		if value := float64(testCase.gradient[1]); math.IsNaN(value) || math.IsInf(value, 0) {
+			expectedCount = 0
+		}
 		for index, expected := range testCase.expected {
 			if actual := float64(accumulator.gradientSum[index]) / fixedPointOne; math.Abs(actual-expected) > 1e-7 ||
-				accumulator.GetPatientCount() != 1 {
+				accumulator.GetPatientCount() != expectedCount {
 				t.Errorf("%+v: coordinate %d is %v and the count is %d", testCase, index, actual, accumulator.GetPatientCount())
 			}
 		}

@@ -39,7 +39,7 @@ func (codec *Codec) StartEncoding(accumulator *Accumulator, admittedCount int) (
 	encoder := &Encoder{
 		codec: codec, accumulator: accumulator, patientCount: accumulator.patientCount, clamp: int64(parameters.computeClamp(admittedCount)),
 	}
-	accumulator.patientCount, accumulator.nonFiniteCount = 0, 0
+	accumulator.patientCount = 0
 	transformBlock(encoder.getRotated(), codec.rotation.firstSigns, encoder.scaleCoordinates)
 	return encoder, nil
 }

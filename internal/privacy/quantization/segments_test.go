@@ -17,7 +17,7 @@ func TestSegmentsAreClippedAsOneVector(t *testing.T) {
 			t.Errorf("segments %v were accepted, expected an error for an overlap or a range outside the vector", segments)
 		}
 	}
-	if expected := []int64{0, 0, 3 * fixedPointOne / 5, 0, -4 * fixedPointOne / 5}; !slices.Equal(accumulator.gradientSum, expected) || accumulator.patientCount != 2 {
-		t.Errorf("the sum is %v of %d patients, expected %v of 2", accumulator.gradientSum, accumulator.patientCount, expected)
+	if expected := []int64{0, 0, 3 * fixedPointOne / 5, 0, -4 * fixedPointOne / 5}; !slices.Equal(accumulator.gradientSum, expected) || accumulator.patientCount != 1 {
+		t.Errorf("the sum is %v of %d patients, expected %v of 1", accumulator.gradientSum, accumulator.patientCount, expected)
 	}
 }

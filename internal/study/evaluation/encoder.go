@@ -20,7 +20,7 @@ type Row struct {
 // Patient is what one evaluated patient supplies. No value is an error, because a failure would reveal the patient.
 type Patient struct {
 	// Rows share the patient's weight equally. A mean loss of NaN counts as max_loss. A row whose label or prediction is
-	// invalid counts as incorrect, and is in no histogram.
+	// invalid counts as incorrect, and is in no histogram. A patient without rows is in no figure.
 	Rows []Row
 	// GradientNorm is the L2 norm of the patient's training gradient before clipping. If it is nil or NaN, the patient is left
 	// out of the clipped fraction.
@@ -66,15 +66,18 @@ func (encoder *Encoder) EncodePatient(patient Patient) []quantization.Segment {
 func (encoder *Encoder) encodeBlock(patient Patient) []float64 {
 	settings, layout := encoder.spec.Evaluation, encoder.layout
 	block := make([]float64, layout.getBlockLength())
+	if len(patient.Rows) == 0 {
+		return block
+	}
 	if norm := patient.GradientNorm; norm != nil && *norm > encoder.spec.ClipNorm {
 		block[clippedScalar] = 1
 	} else if norm != nil && !math.IsNaN(*norm) {
 		block[unclippedScalar] = 1
 	}
+	block[countScalar] = 1
 	var loss float64
 	for _, row := range patient.Rows {
 		rowWeight := 1 / float64(len(patient.Rows))
-		block[countScalar] = 1
 		loss += float64(row.Loss)
 		if isCorrect(settings.Task, row) {
 			block[accuracyScalar] += rowWeight
@@ -88,7 +91,7 @@ func (encoder *Encoder) encodeBlock(patient Patient) []float64 {
 			encoder.basis.AddBin(block[layout.getHistogramOffset(label):], findScoreBin(settings, probability), rowWeight*layout.histogramWeight)
 		}
 	}
-	loss /= float64(max(len(patient.Rows), 1)) * settings.MaxLoss
+	loss /= float64(len(patient.Rows)) * settings.MaxLoss
 	block[lossScalar] = loss
 	if !(math.Abs(loss) <= 1) {
 		block[lossScalar], block[clampedLossScalar] = 2*clampToUnit(loss)-1, 1

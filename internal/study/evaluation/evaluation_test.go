@@ -69,7 +69,7 @@ func TestFiguresWeighEachPatientOnce(t *testing.T) {
 	expectNear(t, "observed_risk", all.ObservedRisk.Value, 0.5)
 	expectNear(t, "predicted_risk", all.PredictedRisk.Value, (0.1+0.7+0.65+0.7)/4)
 	expectNear(t, "calibration", all.Calibration.Value, (0.1+0.7+0.65+0.7)/2)
-	expectNear(t, "clipped_fraction", all.ClippedFraction.Value, 1.0/3)
+	expectNear(t, "clipped_fraction", all.ClippedFraction.Value, 0.5)
 	expectNear(t, "the last bin of label 1", float64(groups[0].PositiveCounts[defaultScoreBinCount-1]), 0.5)
 
 	for index, expected := range []struct {

@@ -21,6 +21,7 @@ func TestWeightsCannotDecideADropout(t *testing.T) {
 	succeeding, failing := newConstantTrainer(makeGradient(1), nil), newConstantTrainer(nil, errors.New("the prediction is NaN"))
 	for name, trainers := range map[string][]Trainer{
 		"results that are not finite": {newConstantTrainer(makeGradient(float32(math.NaN())), nil)},
+		"errors before an upload":     {failing},
 		"errors after an upload":      {succeeding, failing},
 	} {
 		fixture := newTimedFixture(t, 1, Timing{SendImmediately: true})

@@ -74,6 +74,9 @@ func (update *Update) AddEvaluatedPatient(index patient.Index, evaluated evaluat
 	if err := update.attempt.checkRoundKind(true); err != nil {
 		return err
 	}
+	if len(evaluated.Rows) == 0 {
+		return update.OmitPatients([]patient.Index{index})
+	}
 	encoder := update.attempt.feed.encoder
 	if warning := encoder.FindWarning(evaluated); warning != "" && !update.hasEvaluationWarning.Swap(true) {
 		// A blocked log must not delay the upload.

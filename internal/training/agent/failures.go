@@ -25,7 +25,7 @@ const (
 	// maxBundleShift is the shift of a bundle's count, in deviations, for which its test is tuned. A test for a larger one would miss
 	// a study that selects few patients.
 	maxBundleShift = 2
-	// countNoiseMargin leaves room in the charge for a failed patient's share of the sum's count coordinate.
+	// countNoiseMargin keeps the count's noise above what the charge assumes.
 	countNoiseMargin = 1.05
 	// countSigma is fixed, and the count is scaled, so that all studies use one table of package noise.
 	countSigma = 1 << 20
@@ -37,12 +37,12 @@ var ErrTrainerFailing = errors.New("the trainer keeps failing")
 // ErrChargedFailures is the ErrTrainerFailing after which another start would cost the patients more rounds.
 var ErrChargedFailures = fmt.Errorf("%w: most of its sampled patients had no finite result, and were charged", ErrTrainerFailing)
 
-// failureCount is the number of sampled patients without a finite result in one sealed update.
+// failureCount has the outcomes of the sampled patients of one sealed update.
 type failureCount struct {
 	attemptID   *pomonav1.AttemptID
 	rosterIndex int
-	// These two are secret. omittedCount is of the sampled patients whom OmitPatients has named.
-	patientCount, omittedCount int
+	// outcomes is secret.
+	outcomes outcomeCounts
 	// The following fields depend on no record and no sampling coin.
 	admittedCount                    int
 	samplingRate, maxNoiseMultiplier float64
@@ -82,20 +82,19 @@ func (monitor *failureMonitor) checkAttempts() error {
 	return fmt.Errorf("%w, in %d consecutive attempts: %w", ErrTrainerFailing, maxFailedAttemptCount, monitor.lastErr)
 }
 
-// recordFailures requires update.mutex and an accumulator.
+// recordFailures requires update.mutex.
 func (update *Update) recordFailures() error {
 	maxNoiseMultiplier, err := computeMaxNoiseMultiplier(update.assignment)
 	if err != nil || !update.hasTrainer.Load() {
 		return err
 	}
-	attempt, accumulator := update.attempt, update.accumulator
+	attempt := update.attempt
 	monitor := &attempt.trainer.failures
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	monitor.pending = &failureCount{
 		attemptID: attempt.GetID(), rosterIndex: int(update.assignment.ClientIndex),
-		patientCount: len(update.sampled) - update.omittedSampledCount - accumulator.GetPatientCount() + accumulator.GetNonFiniteCount(),
-		omittedCount: update.omittedSampledCount, admittedCount: len(update.admitted), hasBundle: attempt.feed.spec.GetCode() != nil,
+		outcomes: update.sampledOutcomes, admittedCount: len(update.admitted), hasBundle: attempt.feed.spec.GetCode() != nil,
 		samplingRate: attempt.getMechanism().SamplingRate, maxNoiseMultiplier: maxNoiseMultiplier,
 	}
 	return nil
@@ -141,16 +140,10 @@ func (attempt *Attempt) isCharged(ctx context.Context, count failureCount) bool 
 
 // drawScoreIncrement noises the count, and returns the log likelihood ratio of "every patient fails" to "none fails".
 //
-// A bundle trains on a secret part of the admitted patients. In its count an omitted patient weighs 1/2, so the count's mean exceeds
-// half of the sample exactly if most of the other patients fail. The ratio is then that of a shift above this half to none. It has no
-// upper bound, because a sandboxed program has no outage to wait for.
+// For a bundle, the ratio is that of a shift above half of the sample to none. It has no upper bound, because a sandboxed program
+// has no outage to wait for.
 func (count failureCount) drawScoreIncrement() (float64, error) {
-	doubledCount := 2 * count.patientCount
-	if count.hasBundle {
-		doubledCount += count.omittedCount
-	}
-	// One patient moves doubledCount by at most 2.
-	noisedCount, noiseDeviation, err := addCountNoise(doubledCount, 2*count.maxNoiseMultiplier)
+	noisedCount, noiseDeviation, err := addCountNoise(count.outcomes.sumFailureWeights(count.hasBundle), 2*count.maxNoiseMultiplier)
 	if err != nil || math.IsInf(noiseDeviation, 1) {
 		return 0, err
 	}

@@ -49,25 +49,6 @@ func newFailingTrainer(gradient []float32, err error) Trainer {
 	}
 }
 
-func TestTrainerThatFailsForEverybodyDropsOut(t *testing.T) {
-	for name, trainer := range map[string]Trainer{
-		"error":        newConstantTrainer(nil, errors.New("failed")),
-		"wrong length": newConstantTrainer([]float32{1}, nil),
-	} {
-		for _, samplingRate := range []float64{1, 0.1} {
-			// An only patient's failure must not be visible.
-			for patientCount, expectedUploadCount := range map[int]int{1: 1, 200: 0} {
-				fixture := newFixture(t, samplingRate)
-				err := testutil.Must(fixture.openStudy().AwaitAttempt(t.Context())).ContributeUpdate(t.Context(), listEvenPatients(patientCount), trainer)
-				if len(fixture.uploads) != expectedUploadCount || (err == nil) != (expectedUploadCount == 1) {
-					t.Errorf("%s for %d patients at sampling rate %v: %d uploads and error %v, expected %d uploads",
-						name, patientCount, samplingRate, len(fixture.uploads), err, expectedUploadCount)
-				}
-			}
-		}
-	}
-}
-
 func TestFailedPatientsEndParticipationOnlyAfterCharges(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		trainer       Trainer
@@ -77,6 +58,9 @@ func TestFailedPatientsEndParticipationOnlyAfterCharges(t *testing.T) {
 	}{
 		"failed":          {newFailingTrainer(nil, errors.New("failed")), 1, 0xf, 4},
 		"not finite":      {newFailingTrainer(makeGradient(float32(math.NaN())), nil), 1, 0xf, 4},
+		"all failed":      {newConstantTrainer(nil, errors.New("failed")), 1, 0xf, 4},
+		"wrong length":    {newConstantTrainer([]float32{1}, nil), 1, 0xf, 4},
+		"skipped":         {func(context.Context, *model.Model, *Update) error { return nil }, 1, 0xf, 0},
 		"trained":         {newConstantTrainer(makeGradient(1), nil), 1, 0xf, 0},
 		"no survivor":     {newFailingTrainer(nil, errors.New("failed")), 1, 0, 0},
 		"another attempt": {newFailingTrainer(nil, errors.New("failed")), 2, 0xf, 0},
@@ -152,8 +136,8 @@ func TestBundleThatSelectsNobodyNeverEndsParticipation(t *testing.T) {
 			var monitor failureMonitor
 			count := failureCount{admittedCount: admittedCount, samplingRate: samplingRate, maxNoiseMultiplier: 2, hasBundle: true}
 			for range 1000 {
-				if count.omittedCount = admittedCount; samplingRate < 1 {
-					count.omittedCount = len(testutil.Must(noise.SelectPoissonSample(make([]bool, admittedCount), samplingRate)))
+				if count.outcomes[outcomeSkipped] = admittedCount; samplingRate < 1 {
+					count.outcomes[outcomeSkipped] = len(testutil.Must(noise.SelectPoissonSample(make([]bool, admittedCount), samplingRate)))
 				}
 				mustSucceed(t, monitor.addChargedCount(count))
 			}
@@ -164,7 +148,8 @@ func TestBundleThatSelectsNobodyNeverEndsParticipation(t *testing.T) {
 // A failed patient moves the increment by at most 1/(1.05 z′) of its deviation, and an omitted one by half of that.
 func TestScoreOfABundleHasFullNoise(t *testing.T) {
 	const sampleCount, noiseMultiplier = 20000, 3
-	count := failureCount{patientCount: 1, omittedCount: 999, admittedCount: 1000, samplingRate: 1, maxNoiseMultiplier: noiseMultiplier, hasBundle: true}
+	count := failureCount{admittedCount: 1000, samplingRate: 1, maxNoiseMultiplier: noiseMultiplier, hasBundle: true}
+	count.outcomes = outcomeCounts{outcomeFailed: 1, outcomeSkipped: 999}
 	var sum, squareSum float64
 	for range sampleCount {
 		excess := testutil.Must(count.drawScoreIncrement())/maxBundleShift + maxBundleShift/2
@@ -197,7 +182,7 @@ func TestFailureCountHasFullNoise(t *testing.T) {
 func TestMinorityOfFailuresNeverEndsParticipation(t *testing.T) {
 	for _, admittedCount := range []int{0, 20, 10000} {
 		var monitor failureMonitor
-		count := failureCount{patientCount: admittedCount / 40, admittedCount: admittedCount, samplingRate: 0.5, maxNoiseMultiplier: 10}
+		count := failureCount{outcomes: outcomeCounts{outcomeFailed: admittedCount / 40}, admittedCount: admittedCount, samplingRate: 0.5, maxNoiseMultiplier: 10}
 		for range 1000 {
 			err := monitor.addChargedCount(count)
 			mustSucceed(t, err)
@@ -322,7 +307,7 @@ func TestPatientWithoutRowsIsNoFailure(t *testing.T) {
 	mustSucceed(t, update.Evaluate(t.Context(), nil, func(ctx context.Context, _ *model.Model, update *Update) error {
 		return update.AddEvaluatedPatients(ctx, func(context.Context, patient.Index) (evaluation.Patient, error) { return evaluation.Patient{}, nil })
 	}))
-	if count := countFiniteResults(update); count != 3 {
-		t.Errorf("the sum has %d patients, expected 3", count)
+	if expected := (outcomeCounts{outcomeSkipped: 3}); update.sampledOutcomes != expected {
+		t.Errorf("the outcomes are %v, expected %v", update.sampledOutcomes, expected)
 	}
 }

@@ -21,8 +21,8 @@ const minWorkerCount = 16
 // GradientFunction returns the gradient over all of one patient's records.
 type GradientFunction = func(ctx context.Context, index patient.Index) ([]float32, error)
 
-// AddGradients adds the result of computeGradient for each of GetPatients. It returns by the deadline, and no call has a
-// timeout of its own.
+// AddGradients adds the result of computeGradient for each of GetPatients that is unfinished. It returns by the deadline, and
+// no call has a timeout of its own.
 func (update *Update) AddGradients(ctx context.Context, computeGradient GradientFunction) error {
 	if err := update.attempt.checkRoundKind(false); err != nil {
 		return err
@@ -44,19 +44,7 @@ func (update *Update) AddEvaluatedPatients(
 	if err := update.attempt.checkRoundKind(true); err != nil {
 		return err
 	}
-	var emptyCount atomic.Int64
-	err := addEachPatient(ctx, update, evaluatePatient, func(index patient.Index, evaluated evaluation.Patient) error {
-		if len(evaluated.Rows) == 0 {
-			emptyCount.Add(1)
-		}
-		return update.AddEvaluatedPatient(index, evaluated)
-	})
-	if emptyCount.Load() > 0 {
-		// A blocked log must not delay the upload.
-		go update.attempt.getLogger().Warn("patients have no evaluated row; this count must not leave the hospital",
-			"empty_count", emptyCount.Load())
-	}
-	return err
+	return addEachPatient(ctx, update, evaluatePatient, update.AddEvaluatedPatient)
 }
 
 // addEachPatient returns nil before the deadline only if every patient has finished, because the remaining patients of a trainer
@@ -76,16 +64,17 @@ func addEachPatient[Result any](
 		defer update.mutex.Unlock()
 		update.progress.isInterrupted = update.progress.countUnfinished() > 0
 	}()
+	patients := update.listUnreportedPatients()
 	var nextPosition atomic.Int64
 	var workers errgroup.Group
-	for range min(len(update.patients), max(minWorkerCount, runtime.GOMAXPROCS(0))) {
+	for range min(len(patients), max(minWorkerCount, runtime.GOMAXPROCS(0))) {
 		workers.Go(func() error {
 			for ctx.Err() == nil {
 				position := int(nextPosition.Add(1)) - 1
-				if position >= len(update.patients) {
+				if position >= len(patients) {
 					break
 				}
-				index := update.patients[position]
+				index := patients[position]
 				result, err := callExclusively(ctx, &update.attempt.trainer.runningCalls, index, computeResult)
 				switch {
 				case ctx.Err() != nil || isTimeout(err):

@@ -91,8 +91,8 @@ func TestRuleAtTheDeadline(t *testing.T) {
 		{1000, 400, 1999 * time.Millisecond, "training time of 2s, so it needs about 5s, or 2.50 times as long, and should declare 15s"},
 		{2, 0, 0, "finished 0 of 2 patients"},
 	} {
-		counts := progress{patientCount: testCase.patientCount, finishedCount: testCase.finishedCount}
-		if counts.finishedCount > 0 {
+		counts := progress{outcomes: outcomeCounts{outcomeResult: testCase.finishedCount, outcomeUnfinished: testCase.patientCount - testCase.finishedCount}}
+		if testCase.finishedCount > 0 {
 			counts.lastFinishTime = startTime.Add(testCase.lastFinishTime)
 		}
 		if err := counts.checkDeadline(planned); testCase.expectedText != "" {

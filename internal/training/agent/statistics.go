@@ -87,6 +87,8 @@ func (attempt *Attempt) ContributeStatistics(ctx context.Context, cohort *Cohort
 	}
 	return attempt.runStages(ctx, cohort.patients, func(_ context.Context, _ *model.Model, update *Update) error {
 		patientCount, sum := len(update.patients), cohort.values.SumPatients(cohort.findNumbers(update.patients))
-		return update.finishPatients(nil, patientCount, func() error { return update.accumulator.AddClippedSum(sum, patientCount) })
+		return update.finishPatients(nil, patientCount, func() (outcome, error) {
+			return outcomeResult, update.accumulator.AddClippedSum(sum, patientCount)
+		})
 	})
 }

@@ -48,7 +48,7 @@ func countFiniteResults(update *Update) int {
 	if update.accumulator == nil {
 		return 0
 	}
-	return update.accumulator.GetPatientCount() - update.accumulator.GetNonFiniteCount()
+	return update.accumulator.GetPatientCount()
 }
 
 // The fake clock shows that sealing starts and the send time stays where they were planned. The real one shows that Send waits.

@@ -21,9 +21,7 @@ type Trainer func(ctx context.Context, model *model.Model, update *Update) error
 type trainerState struct {
 	// lateCount is the number of dropouts that have raised the default training time.
 	lateCount atomic.Int32
-	// hasSucceeded is set by the first update of several patients that is kept.
-	hasSucceeded atomic.Bool
-	failures     failureMonitor
+	failures  failureMonitor
 	// runningCalls maps a patient.Index to a chan struct{}, which is closed when the patient's call of AddGradients or
 	// AddEvaluatedPatients returns.
 	runningCalls sync.Map
@@ -81,23 +79,22 @@ func (update *Update) endTraining(trainerErr error, isLate bool) error {
 		return errUpdateClosed
 	}
 	update.stage = stageTrained
-	progress, nonFiniteCount := update.progress, update.countNonFiniteResults()
-	// A trainer that returns in time has skipped the remaining patients on purpose. What it returns later says nothing.
-	if isLate {
-		trainerErr = progress.checkDeadline(update.schedule)
-	}
-	if progress.isInterrupted && !isLate && progress.countUnfinished() > 0 {
+	switch unfinishedCount := update.progress.countUnfinished(); {
+	case isLate:
+		// What the trainer returns after the deadline says nothing.
+		trainerErr = update.progress.checkDeadline(update.schedule)
+	case update.progress.isInterrupted && unfinishedCount > 0:
 		trainerErr = cmp.Or(trainerErr, errInterrupted)
-	}
-	if !attempt.IsSampleVisible() && !attempt.trainer.hasSucceeded.Load() {
-		trainerErr = cmp.Or(trainerErr, progress.checkFailures())
-	}
-	if trainerErr == nil && progress.patientCount > 1 {
-		attempt.trainer.hasSucceeded.Store(true)
+	case trainerErr == nil:
+		// A trainer that returns in time has skipped the remaining patients on purpose.
+		update.progress.outcomes.changeOutcome(outcomeUnfinished, outcomeSkipped, unfinishedCount)
+		update.sampledOutcomes.changeOutcome(outcomeUnfinished, outcomeSkipped, update.sampledOutcomes[outcomeUnfinished])
 	}
 	if trainerErr != nil && update.accumulator != nil {
 		update.accumulator.Reset()
+		update.sampledOutcomes.changeOutcome(outcomeResult, outcomeFailed, update.sampledOutcomes[outcomeResult])
 	}
+	progress := update.progress
 	update.mutex.Unlock()
 
 	err := attempt.wrapError("train", update.recordResult(trainerErr, isLate))
@@ -108,9 +105,10 @@ func (update *Update) endTraining(trainerErr error, isLate bool) error {
 		return err
 	case err != nil:
 		go attempt.agent.logger.Error("uploading noise only, for which the patients are charged", "error", err)
-	case progress.failedCount+nonFiniteCount > 0 || isLate && progress.countUnfinished() > 0:
+	case progress.countZeroed()+progress.countUnfinished() > 0 || progress.outcomes[outcomeResult] == 0 && progress.outcomes[outcomeSkipped] > 0:
 		go attempt.getLogger().Warn("patients count as zero; these counts must not leave the hospital",
-			"failed_count", progress.failedCount, "non_finite_count", nonFiniteCount, "unfinished_count", progress.countUnfinished())
+			"failed_count", progress.outcomes[outcomeFailed], "non_finite_count", progress.outcomes[outcomeNonFinite],
+			"unfinished_count", progress.countUnfinished(), "skipped_count", progress.outcomes[outcomeSkipped])
 	}
 	return nil
 }

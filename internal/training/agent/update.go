@@ -50,8 +50,8 @@ type Update struct {
 	// reported marks the positions in patients that have a result or a failure.
 	reported roundwire.PositionMask
 	progress progress
-	// omittedSampledCount is the number of sampled patients whom OmitPatients has named.
-	omittedSampledCount int
+	// sampledOutcomes is the part of progress.outcomes that is of sampled patients.
+	sampledOutcomes outcomeCounts
 }
 
 type updateStage int
@@ -89,7 +89,8 @@ func newUpdate(
 	if attempt.timing.SkipUnsampled {
 		update.patients = update.sampled
 	}
-	update.reported, update.progress.patientCount = roundwire.NewPositionMask(len(update.patients)), len(update.patients)
+	update.reported = roundwire.NewPositionMask(len(update.patients))
+	update.progress.outcomes[outcomeUnfinished], update.sampledOutcomes[outcomeUnfinished] = len(update.patients), len(update.sampled)
 	return update, nil
 }
 
@@ -138,6 +139,15 @@ func (update *Update) isSampled(index patient.Index) bool {
 	return found
 }
 
+func (update *Update) countSampledPatients(patients []patient.Index) (sampledCount int) {
+	for _, index := range patients {
+		if update.isSampled(index) {
+			sampledCount++
+		}
+	}
+	return sampledCount
+}
+
 // GetDeadlines returns the time by which all patients but one must have finished if that one is to count as zero, and the
 // time after which the update takes no result.
 func (update *Update) GetDeadlines() (marginTime, deadline time.Time) {
@@ -151,11 +161,11 @@ func (update *Update) CountUnfinishedPatients() int {
 	return update.progress.countUnfinished()
 }
 
-// CountZeroedPatients returns the number of GetPatients that have failed or have no finite result. It is valid until Seal.
+// CountZeroedPatients returns the number of GetPatients that have failed or have no finite result.
 func (update *Update) CountZeroedPatients() int {
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
-	return update.progress.failedCount + update.countNonFiniteResults()
+	return update.progress.countZeroed()
 }
 
 // AddGradient clips the gradient of one of GetPatients, and adds it if the patient is sampled.
@@ -172,22 +182,12 @@ func (update *Update) addPatient(index patient.Index, add func(*quantization.Acc
 	if update.isSampled(index) {
 		sum = &update.accumulator
 	}
-	return update.finishPatients([]patient.Index{index}, 1, func() error { return add(*sum) })
-}
-
-// AddFailures reports patients who have no result. They count as zero.
-func (update *Update) AddFailures(patients []patient.Index) error {
-	return update.finishPatients(patients, len(patients), func() error {
-		update.progress.failedCount += len(patients)
-		return nil
-	})
-}
-
-// AddNonFiniteResults reports patients whose result has a NaN or an infinity. They count as zero.
-func (update *Update) AddNonFiniteResults(patients []patient.Index) error {
-	return update.finishPatients(patients, len(patients), func() error {
-		update.progress.nonFiniteCount += len(patients)
-		return nil
+	return update.finishPatients([]patient.Index{index}, 1, func() (outcome, error) {
+		previousCount := (*sum).GetPatientCount()
+		if err := add(*sum); err != nil || (*sum).GetPatientCount() == previousCount {
+			return outcomeNonFinite, err
+		}
+		return outcomeResult, nil
 	})
 }
 
@@ -196,13 +196,9 @@ func (update *Update) AddClippedBatch(patients []patient.Index, gradientSum []fl
 	if err := update.attempt.checkRoundKind(false); err != nil {
 		return err
 	}
-	sampledCount := 0
-	for _, index := range patients {
-		if update.isSampled(index) {
-			sampledCount++
-		}
-	}
-	return update.finishPatients(patients, len(patients), func() error { return update.accumulator.AddClippedSum(gradientSum, sampledCount) })
+	return update.finishPatients(patients, len(patients), func() (outcome, error) {
+		return outcomeResult, update.accumulator.AddClippedSum(gradientSum, update.countSampledPatients(patients))
+	})
 }
 
 // AddClippedSum adds the sum of patientCount gradients that the caller has clipped.
@@ -224,7 +220,7 @@ func (update *Update) addUnnamedPatients(patientCount int, add func() error) err
 	if update.hasUnsampledSum() {
 		return errUnweightedSum
 	}
-	return update.finishPatients(nil, patientCount, add)
+	return update.finishPatients(nil, patientCount, func() (outcome, error) { return outcomeResult, add() })
 }
 
 // hasUnsampledSum reports whether the trainer computes unsampled patients. It does not depend on the coins.
@@ -232,9 +228,9 @@ func (update *Update) hasUnsampledSum() bool {
 	return update.attempt.getMechanism().SamplingRate < 1 && !update.attempt.timing.SkipUnsampled
 }
 
-// finishPatients calls add with the mutex, and if that succeeds counts patientCount patients as finished. named lists them,
-// unless the caller cannot. After an error the update is unchanged.
-func (update *Update) finishPatients(named []patient.Index, patientCount int, add func() error) error {
+// finishPatients calls add with the mutex, and if that succeeds gives its outcome to patientCount patients. named lists them, unless
+// all are sampled. After an error the update is unchanged.
+func (update *Update) finishPatients(named []patient.Index, patientCount int, add func() (outcome, error)) error {
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
 	now := time.Now()
@@ -251,16 +247,31 @@ func (update *Update) finishPatients(named []patient.Index, patientCount int, ad
 	if err := update.acquireAccumulators(); err != nil {
 		return err
 	}
-	if err := add(); err != nil {
+	reported, err := add()
+	if err != nil {
 		return err
 	}
 	for _, position := range positions {
 		update.reported.AddPosition(position)
 	}
+	update.progress.outcomes.changeOutcome(outcomeUnfinished, reported, patientCount)
+	update.sampledOutcomes.changeOutcome(outcomeUnfinished, reported, patientCount-len(named)+update.countSampledPatients(named))
 	if patientCount > 0 {
-		update.progress.finishedCount, update.progress.lastFinishTime = update.progress.finishedCount+patientCount, now
+		update.progress.lastFinishTime = now
 	}
 	return nil
+}
+
+func (update *Update) listUnreportedPatients() []patient.Index {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	patients := make([]patient.Index, 0, update.progress.countUnfinished())
+	for position, index := range update.patients {
+		if !update.reported.HasPosition(position) {
+			patients = append(patients, index)
+		}
+	}
+	return patients
 }
 
 // findUnreportedPositions requires mutex. Its errors omit the index, which could put a sampling coin in a log.
@@ -290,15 +301,4 @@ func (update *Update) acquireAccumulators() (err error) {
 		update.unsampledSum, err = buffers.takeAccumulator()
 	}
 	return err
-}
-
-// countNonFiniteResults requires mutex. It includes the unsampled patients.
-func (update *Update) countNonFiniteResults() int {
-	count := update.progress.nonFiniteCount
-	for _, sum := range []*quantization.Accumulator{update.accumulator, update.unsampledSum} {
-		if sum != nil {
-			count += sum.GetNonFiniteCount()
-		}
-	}
-	return count
 }

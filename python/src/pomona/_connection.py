@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Any
 from weakref import WeakSet
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 
 _LENGTHS = struct.Struct("<II")
 _MAX_HEADER_BYTES = 16 << 20

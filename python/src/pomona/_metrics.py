@@ -36,8 +36,7 @@ class Metrics(NamedTuple):
 
 
 class EncodedMetrics(NamedTuple):
-    # These two have one value for each patient. An invalid patient has no row.
-    is_valid: NDArray[np.bool_]
+    # One value for each patient.
     row_counts: NDArray[np.intp]
     # The labeled entries of all patients, in order.
     rows: NDArray[np.void]
@@ -62,7 +61,10 @@ def collect_metrics(compute_metrics: PatientFunction, task: str, model: Any, pat
 
 
 def encode_metrics(task: str, fields: Tensors, has_result: NDArray[np.bool_] | None = None) -> EncodedMetrics:
-    """`fields` is a result of `collect_metrics`: a batch's if `has_result` has a value for each of its patients."""
+    """`fields` is a result of `collect_metrics`: a batch's if `has_result` has a value for each of its patients.
+
+    No value removes a row: the agent decides how a NaN or an invalid label counts.
+    """
     if has_result is None:
         fields, has_result = {name: value[None] for name, value in fields.items()}, np.ones(1, np.bool_)
     count = len(has_result)
@@ -75,13 +77,17 @@ def encode_metrics(task: str, fields: Tensors, has_result: NDArray[np.bool_] | N
         rows["prediction"], rows["label"] = values["scores"], values["labels"]
         is_labeled = values["is_labeled"] != 0 if "is_labeled" in values else np.True_
     rows["loss"] = values["loss"]
+    is_included = np.broadcast_to(is_labeled & has_result[:, None], rows.shape)
+    return EncodedMetrics(is_included.sum(axis=1), rows[is_included])
+
+
+def are_rows_valid(task: str, rows: NDArray[np.void]) -> bool:
+    """Return whether every row has the values of VALID_VALUES."""
     scores, labels, max_class = rows["prediction"], rows["label"], 1 if task == "binary" else 1 << 24
     is_valid_row = ~np.isnan(rows["loss"]) & (scores >= 0) & (scores <= max_class) & _is_class(labels, max_class)
     if task == "multiclass":
         is_valid_row &= _is_class(scores, max_class)
-    is_valid = has_result & (is_valid_row | ~is_labeled).all(axis=1)
-    is_included = np.broadcast_to(is_labeled & is_valid[:, None], rows.shape)
-    return EncodedMetrics(is_valid, is_included.sum(axis=1), rows[is_included])
+    return bool(is_valid_row.all())
 
 
 def _is_class(values: NDArray[np.float32], max_class: int) -> NDArray[np.bool_]:

@@ -14,7 +14,7 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
 from pomona._isolation import GradientResult, PatientRunner, RestorationError, restore_keywords
-from pomona._metrics import VALID_VALUES, encode_metrics
+from pomona._metrics import VALID_VALUES, are_rows_valid, encode_metrics
 from pomona._patients import copy_patient
 from pomona._tracing import KernelMode
 from pomona._weights import Tensors
@@ -73,7 +73,7 @@ def check_examples(runner: PatientRunner, examples: Sequence[Any], evaluation_ta
             if isinstance(result, GradientResult):
                 _check_trained_tensors(runner, result.loss)
         _check_loss_weights(runner, example)
-        if evaluation_task and not encode_metrics(evaluation_task, result).is_valid.all():
+        if evaluation_task and not are_rows_valid(evaluation_task, encode_metrics(evaluation_task, result).rows):
             expected = VALID_VALUES[evaluation_task]
             raise ValueError(
                 f"the Metrics of examples[{index}] do not fit evaluation.task {evaluation_task}: {expected}"

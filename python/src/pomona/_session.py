@@ -14,6 +14,7 @@ from pomona._connection import AgentError
 from pomona._engine import Engine, Participants, Trainer
 from pomona._patients import Indexes
 from pomona._processes import fork_lock
+from pomona._randomness import derive_round_key
 from pomona._scheduler import Report
 from pomona._study import Round, Study, StudyResult, _logger
 from pomona._weights import (
@@ -69,7 +70,7 @@ class Session:
         self._study, self._trainer, self._groups = study, trainer, groups
         # By is_evaluation, the engine's patient of each row.
         self._row_owners = {key: grouping.find_row_owners() for key, grouping in study._groupings.items()}
-        self._key_generator = np.random.default_rng(torch.initial_seed())
+        self._seed = torch.initial_seed()
 
     def run_rounds(self) -> StudyResult:
         with closing(Engine(self._trainer, self._study.clip_norm)) as engine:
@@ -98,8 +99,8 @@ class Session:
         return indexes[np.searchsorted(grouping.ledger_indexes, current._ledger_indexes)]
 
     def _run_round(self, engine: Engine, current: Round) -> None:
-        # An empty round uses a key too, or the dropout masks of every later round would depend on the sample.
-        key, causes = self._key_generator.bytes(16), Counter[str]()
+        key = derive_round_key(self._seed, self._study.name, current.number, current.attempt)
+        causes = Counter[str]()
         participants = Participants(self._find_patient_indexes(current), current._ledger_indexes, current._is_sampled)
         for report in engine.run_round(current.weights, participants, key, current.is_evaluation, current._deadline):
             self._send_report(engine, current, participants, report)
@@ -123,7 +124,6 @@ class Session:
                 # Only the placeholder tensor is not among the model's parameters.
                 parts = [sums[name] if name in sums else np.zeros(item.size) for name, item in current.weights.items()]
                 current._add_clipped_sum(ledger_indexes[has_result], parts)
-        # The weights decide which results are finite, so those must not count toward a dropout.
         is_non_finite = outcome.causes == NON_FINITE_CAUSE
         current._add_failed_patients(ledger_indexes[is_non_finite], "add_non_finite")
         current._add_failed_patients(ledger_indexes[~has_result & ~is_non_finite])

@@ -1,6 +1,7 @@
 """Metrics for PyTorch's own losses, whose documentation defines what the outputs and the labels mean."""
 
 import copy
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -58,7 +59,7 @@ def _compute_metrics(task: str, loss: Any, is_summed: bool, outputs: Any, target
     if isinstance(loss, nn.CrossEntropyLoss | nn.NLLLoss):
         _require_fit(outputs.ndim > 1 and (task != "binary" or outputs.shape[1] == 2), task, "an output for each class")
         if task == "multiclass":
-            scores = outputs.argmax(1)
+            scores = outputs.argmax(1).float().masked_fill(outputs.isnan().any(1), math.nan)
         else:
             scores = outputs.softmax(1)[:, 1] if isinstance(loss, nn.CrossEntropyLoss) else outputs[:, 1].exp()
         if targets.is_floating_point():  # They are the probabilities of the classes.
@@ -69,11 +70,13 @@ def _compute_metrics(task: str, loss: Any, is_summed: bool, outputs: Any, target
     else:
         _require_fit(outputs.shape == targets.shape, task, "outputs with the shape of the targets")
         is_labeled = ~targets.isnan()
-        losses = loss(outputs, targets := targets.where(is_labeled, 0))
+        # BCELoss raises for a NaN output, which would remove the patient from the figures.
+        is_number, targets = ~outputs.isnan(), targets.where(is_labeled, 0)
+        losses = loss(outputs.where(is_number, 0), targets).where(is_number, math.nan)
         if task == "binary":
             _require_fit(outputs.numel() == len(outputs), task, "one output for each row")
             scores = outputs.sigmoid() if isinstance(loss, nn.BCEWithLogitsLoss) else outputs
-            # A target is the probability of class 1. Any other value stays, and makes the patient invalid.
+            # A target is the probability of class 1. Any other value stays, and makes the row incorrect.
             labels = torch.where((targets >= 0) & (targets <= 1), (targets > 0.5).to(targets.dtype), targets)
     total = losses.where(is_labeled, 0).sum()
     return Metrics(total if is_summed else total / is_labeled.sum().clamp(min=1), scores, labels, is_labeled)

@@ -98,8 +98,8 @@ class Grouping:
 class Round:
     """One attempt at a round. A retry of the same `number` is a new Round.
 
-    What was added is submitted when the loop asks for the next Round, and a patient for whom nothing was added counts
-    as zero. Leaving the loop discards the Round.
+    What was added is submitted when the loop asks for the next Round, and a patient for whom nothing was added is
+    skipped. Leaving the loop discards the Round.
     """
 
     def __init__(self, study: "Study", header: Header, payload: bytearray) -> None:
@@ -139,7 +139,7 @@ class Round:
     def add_gradient(self, patient: Patient, gradient: Mapping[str, ArrayLike]) -> None:
         """Add the gradient at `weights` over all of one patient's rows, and nothing else, by tensor name.
 
-        The agent clips it, counts it as zero if it is not finite, and refuses a second one for the patient.
+        The agent clips it, leaves it out if it is not finite, and refuses a second one for the patient.
         """
         with np.errstate(over="ignore"):
             arrays = {name: np.asarray(values, "<f4") for name, values in gradient.items()}
@@ -198,25 +198,13 @@ class Round:
         self._added_indexes += ledger_indexes.tolist()
 
     def _add_failed_patients(self, ledger_indexes: NDArray[Any], operation: str = "add_failed") -> None:
+        """Report patients who have no result. `operation` says why, and the agent decides how they count."""
         if len(ledger_indexes):
             self._send_request(operation, ledger_indexes.astype("<u4").tobytes())
             self._added_indexes += ledger_indexes.tolist()
 
     def _count_unfinished_patients(self) -> int:
         return len(self._ledger_indexes) - len(self._added_indexes)
-
-    def _add_skipped_patients(self) -> None:
-        """Report the patients for whom a loop that ended in time added nothing."""
-        if self._count_unfinished_patients() == 0:
-            return
-        skipped = np.setdiff1d(self._ledger_indexes, self._added_indexes)
-        if self._added_indexes:
-            self._add_failed_patients(skipped)
-        # A loop that adds nobody has not tried, and so has no failures. The agent drops out if every patient fails.
-        elif self.is_evaluation:
-            self._send_request("add_unlabeled", skipped.astype("<u4").tobytes())
-        else:
-            self._add_clipped_sum(skipped, [np.zeros(weight.size) for weight in self.weights.values()])
 
     def _send_request(self, operation: str, payload: bytes | memoryview = b"", **fields: object) -> None:
         if self._is_closed:
@@ -230,8 +218,8 @@ class Round:
     def _submit(self) -> bool:
         """Return whether the agent got every patient in time."""
         # A caller that saw is_expired may have stopped early, so its other patients are unfinished and not skipped.
-        if not self.is_expired:
-            self._add_skipped_patients()
+        if not self.is_expired and self._count_unfinished_patients():
+            self._add_failed_patients(np.setdiff1d(self._ledger_indexes, self._added_indexes), "add_skipped")
         self._is_closed = True
         try:
             return not self._study._connection.send_request("finish")[0]["is_expired"]

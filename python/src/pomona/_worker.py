@@ -20,7 +20,6 @@ from pomona._vectorized import Failure, run_batch
 from pomona._weights import Tensors
 
 NON_FINITE_CAUSE = "non-finite gradient"
-_INVALID_METRICS_CAUSE = "invalid metrics"
 
 
 class Task(NamedTuple):
@@ -109,7 +108,6 @@ class Worker(NamedTuple):
         result = run_batch(plan.metrics, False, weights, columns, BatchStreams(task.key, task.stream_ids.tolist()))
         causes = _find_causes(result.failures, count)
         metrics = encode_metrics(self.evaluation_task, result.outputs, causes == "")
-        causes[(causes == "") & ~metrics.is_valid] = _INVALID_METRICS_CAUSE
         channel.send_result(Outcome(causes, norms, metrics.row_counts, metrics.rows))
 
     def _add_patient(self, task: Task, total: ClippedSum, channel: Channel) -> None:
@@ -128,7 +126,6 @@ class Worker(NamedTuple):
         outcome = create_outcome([cause], [norm])
         if not cause:
             metrics = encode_metrics(self.evaluation_task, fields)
-            outcome.causes[~metrics.is_valid] = _INVALID_METRICS_CAUSE
             outcome = outcome._replace(row_counts=metrics.row_counts, rows=metrics.rows)
         channel.send_result(outcome)
 

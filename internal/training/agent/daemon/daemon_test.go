@@ -346,9 +346,10 @@ func (cluster *testCluster) testInvalidRequests(t *testing.T) {
 	agent := cluster.agents[0]
 	session := agent.connect(t)
 	session.sendRequest(request{Operation: "next"}, "out of order")
-	session.sendRequest(request{Operation: "open", ProtocolVersion: 3, Study: "invalid"}, "protocol_version is 3")
-	session.sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: "other"}, "not approved")
-	session.sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: "invalid"}, "")
+	session.sendRequest(request{Operation: "open", ProtocolVersion: 4, Study: "invalid"}, "protocol_version is 4, expected 2 to 3: upgrade the agent")
+	session.sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: "invalid"}, "expected 2 to 3: upgrade the Python package")
+	session.sendRequest(request{Operation: "open", ProtocolVersion: 2, Study: "other"}, "not approved")
+	session.sendRequest(request{Operation: "open", ProtocolVersion: 2, Study: "invalid"}, "")
 	session.sendRequest(
 		request{Operation: "resolve", payload: fmt.Appendf(nil, "%X\n\n", agent.tokens[0][:])},
 		"position 1: token is empty",
@@ -370,7 +371,7 @@ func (cluster *testCluster) testInvalidRequests(t *testing.T) {
 	agent.startSession(t, "invalid", "another program already trains")
 	_, err = cluster.agents[1].approvals.ApproveStudy("invalid", approval.Hash{1}, 1)
 	testutil.RequireNoError(t, err)
-	cluster.agents[1].connect(t).sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: "invalid"}, "but the approved hash is")
+	cluster.agents[1].connect(t).sendRequest(request{Operation: "open", ProtocolVersion: 2, Study: "invalid"}, "but the approved hash is")
 }
 
 func (cluster *testCluster) testRoundLimit(t *testing.T) {

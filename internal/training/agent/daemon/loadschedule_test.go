@@ -93,7 +93,8 @@ func TestProgramCausesNoLookupBeforeItsLoadTimeEnds(t *testing.T) {
 			if expected := []time.Duration{program.load.firstStep, program.load.firstStep + resolveRetryDelay}; !slices.Equal(lookupTimes, expected) {
 				t.Errorf("the lookups after %v of work are at %v, expected %v", workTime, lookupTimes, expected)
 			}
-			if indexes := testutil.Must(session.decodePatients(reply.payload)); !slices.Equal(indexes, []client.PatientIndex{20}) {
+			values := testutil.Must(decodeValues[client.PatientIndex](reply.payload))
+			if indexes := session.convertToIndexes(values); !slices.Equal(indexes, []client.PatientIndex{20}) {
 				t.Errorf("the key has the indexes %v, expected 20", indexes)
 			}
 		})

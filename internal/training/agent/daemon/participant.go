@@ -43,7 +43,6 @@ type participant struct {
 	ledger                               *client.Ledger
 	trainingPatients, evaluationPatients []client.PatientIndex
 	placeholders                         *placeholderTable
-	protocolVersion                      int
 	logger                               *slog.Logger
 	sessionCtx                           context.Context
 	board                                *statusBoard
@@ -123,10 +122,6 @@ func (participant *participant) runAttempts(ctx context.Context) error {
 			// The time of the next request can depend on a secret sample, or on an unfinished patient whom the upload has hidden.
 			// The next join must not show either.
 			needsRequest = !attempt.IsSampleVisible() && (isComplete || err != nil)
-			if participant.protocolVersion == 1 && !attempt.IsSampleVisible() && errors.Is(err, client.ErrTrainerTooSlow) {
-				// Such a program has declared no deadline, and cannot. The default grows to the whole window.
-				err = errors.Join(err, participant.study.SetTiming(client.Timing{SkipUnsampled: true}))
-			}
 		}
 		switch {
 		case err == nil:

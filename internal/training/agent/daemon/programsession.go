@@ -99,7 +99,7 @@ func (program *program) checkRequest(request *request) error {
 		return errors.New("operation is missing")
 	case request.Operation == "open" && request.Study != program.approved.Study:
 		return fmt.Errorf("study is %.64q, and this socket serves only %q: pass pomona.bundle.get_study_name()", request.Study, program.approved.Study)
-	case request.Operation == "open" && request.ProtocolVersion == 1, request.SkipUnsampled:
+	case request.SkipUnsampled:
 		// The patients are charged for the failures of a program that sees the sample.
 		return errors.New("a bundle's program must compute the unsampled patients too: do not set skip_unsampled")
 	default:

@@ -20,10 +20,9 @@ import (
 //
 // All numbers outside the header are little-endian. docs/reference/agent-socket.md lists the requests.
 const (
-	// protocolVersion 2 added the sampling coins and the report of each patient. A program of version 1, which an agent's upgrade
-	// leaves running, gets only the sampled patients.
-	protocolVersion    = 2
-	minProtocolVersion = 1
+	// protocolVersion 3 added add_skipped. Version 1 is refused, because its programs omit patients by timers of their own.
+	protocolVersion    = 3
+	minProtocolVersion = 2
 
 	maxRequestHeaderBytes = 4 << 10
 	// maxPayloadBytes holds 16 million tokens in hex.

@@ -84,7 +84,7 @@ func (cluster *testCluster) testFailingProgram(t *testing.T) {
 // The first program stays in round 1 until round 2 is released, and then must not get that expired round.
 func (cluster *testCluster) testLateProgram(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "late", RoundCount: 3, SamplingRate: 0.5}, 2*time.Second, 5*time.Second)
-	sessions := cluster.startSkippingSessions(t, "late", protocolVersion)
+	sessions := cluster.startSkippingSessions(t, "late")
 	requestRound(sessions)
 	sessions[0].waitForPatients()
 	finishEmptyRound(sessions[1:])

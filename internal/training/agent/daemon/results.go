@@ -23,17 +23,11 @@ func (session *session) addToUpdate(request *request) error {
 	case request.Operation == "add_clipped_sum" && !isEvaluation:
 		return session.addClippedSum(request)
 	case request.Operation == "add_failed":
-		patients, err := session.decodePatients(request.payload)
-		if err != nil {
-			return err
-		}
-		return update.AddFailures(patients)
+		return session.reportPatients(request.payload, update.AddFailures)
 	case request.Operation == "add_non_finite":
-		patients, err := session.decodePatients(request.payload)
-		if err != nil {
-			return err
-		}
-		return update.AddNonFiniteResults(patients)
+		return session.reportPatients(request.payload, update.AddNonFiniteResults)
+	case request.Operation == "add_skipped", request.Operation == "add_unlabeled" && isEvaluation:
+		return session.reportPatients(request.payload, update.OmitPatients)
 	case request.Operation == "add_evaluation" && isEvaluation:
 		return session.addEvaluation(request.payload)
 	case request.Operation == "add_evaluated_patients" && isEvaluation:
@@ -42,21 +36,18 @@ func (session *session) addToUpdate(request *request) error {
 			err = cmp.Or(err, update.AddEvaluatedPatient(session.placeholders.convertToIndex(current.value), current.evaluated))
 		}
 		return err
-	case request.Operation == "add_unlabeled" && isEvaluation:
-		patients, err := session.decodePatients(request.payload)
-		for _, index := range patients {
-			err = cmp.Or(err, update.AddEvaluation(index, nil))
-		}
-		return err
 	default:
 		return fmt.Errorf("operation is %.32q, which does not apply to a round with is_evaluation %t", request.Operation, isEvaluation)
 	}
 }
 
-// decodePatients returns the ledger's index for each of the program's values.
-func (session *session) decodePatients(payload []byte) ([]client.PatientIndex, error) {
+// reportPatients calls report with the ledger's index for each of the program's values in payload.
+func (session *session) reportPatients(payload []byte, report func([]client.PatientIndex) error) error {
 	patients, err := decodeValues[client.PatientIndex](payload)
-	return session.convertToIndexes(patients), err
+	if err != nil {
+		return err
+	}
+	return report(session.convertToIndexes(patients))
 }
 
 // convertToIndexes modifies and returns values.
@@ -69,13 +60,6 @@ func (session *session) convertToIndexes(values []client.PatientIndex) []client.
 
 func (session *session) addClippedSum(request *request) error {
 	update := session.offer.update
-	if session.protocolVersion == 1 {
-		sum, err := decodeValues[float64](request.payload)
-		if err != nil {
-			return err
-		}
-		return update.AddClippedSum(sum, request.PatientCount)
-	}
 	values, sum, err := decodeClippedSum(request)
 	if err != nil {
 		return err

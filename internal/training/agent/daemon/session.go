@@ -22,9 +22,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/training/agent/approval"
 )
 
-// minMeasuredTrainingTime is the least training time of a program of protocol version 1, whose measurement omits the socket.
-const minMeasuredTrainingTime = time.Second
-
 // session is one connection. Only serveSession's goroutine uses it.
 type session struct {
 	daemon *daemon
@@ -36,11 +33,10 @@ type session struct {
 	cohortValues []client.PatientIndex
 
 	// study is set by "open", participant by "start", and offer from "next" until "finish".
-	protocolVersion int
-	approved        approval.Record
-	study           *client.Study
-	participant     *participant
-	offer           *offer
+	approved    approval.Record
+	study       *client.Study
+	participant *participant
+	offer       *offer
 }
 
 // serveSession takes a nil program for a connection to the agent's own socket.
@@ -142,8 +138,7 @@ func (session *session) handleRequest(request *request) (response, error) {
 		return session.waitForOffer(request.ReportMisses)
 	case operation == "finish" && session.offer != nil:
 		reply := session.describeOffer()
-		// In version 1, a program skips a patient by adding nothing.
-		if session.protocolVersion > 1 && session.offer.update.CountUnfinishedPatients() > 0 {
+		if session.offer.update.CountUnfinishedPatients() > 0 {
 			session.answerOffer(errPatientsUnfinished)
 		} else {
 			session.answerOffer(nil)
@@ -161,8 +156,8 @@ func (session *session) handleRequest(request *request) (response, error) {
 }
 
 func (session *session) openStudy(request *request) (response, error) {
-	if request.ProtocolVersion < minProtocolVersion || request.ProtocolVersion > protocolVersion {
-		return response{}, newProtocolVersionError(request.ProtocolVersion)
+	if err := checkProtocolVersion(request.ProtocolVersion); err != nil {
+		return response{}, err
 	}
 	approved, err := session.daemon.approvals.FindApproval(request.Study)
 	if err != nil {
@@ -185,21 +180,30 @@ func (session *session) openStudy(request *request) (response, error) {
 		study.Close()
 		return response{}, fmt.Errorf("study %q has a bundle, which this agent's runner starts: see 'pomona agent status'", approved.Study)
 	}
-	session.protocolVersion, session.approved, session.study = request.ProtocolVersion, approved, study
+	if request.ProtocolVersion < protocolVersion {
+		slog.Warn("the program has an earlier protocol_version: upgrade the Python package, whose version 4 lets one patient change how others count",
+			"study", approved.Study, "protocol_version", request.ProtocolVersion)
+	}
+	session.approved, session.study = approved, study
 
 	spec := study.GetSpec()
 	header := describeSpec(spec)
 	header["hash"] = approved.Hash
 	shortest, longest := study.GetTrainingWindow()
 	header["min_training_seconds"], header["max_training_seconds"] = shortest.Seconds(), longest.Seconds()
-	if session.protocolVersion == 1 {
-		convertToFirstDescription(header, spec)
-	}
 	return response{header: header}, nil
 }
 
-func newProtocolVersionError(version int) error {
-	return fmt.Errorf("protocol_version is %d, expected %d: install the package and the agent from the same release", version, protocolVersion)
+func checkProtocolVersion(version int) error {
+	switch {
+	case version < minProtocolVersion:
+		return fmt.Errorf("protocol_version is %d, expected %d to %d: upgrade the Python package to the agent's release, and start the program again",
+			version, minProtocolVersion, protocolVersion)
+	case version > protocolVersion:
+		return fmt.Errorf("protocol_version is %d, expected %d to %d: upgrade the agent to the Python package's release",
+			version, minProtocolVersion, protocolVersion)
+	}
+	return nil
 }
 
 // describeSpec returns the fields of the answer to "open" that depend only on spec.
@@ -219,16 +223,6 @@ func describeSpec(spec *pomonav1.StudySpec) map[string]any {
 		header["evaluation_groups"] = groups
 	}
 	return header
-}
-
-// convertToFirstDescription makes header the answer to "open" of an agent of version 3. That release's package compares the whole
-// answer when it reconnects, so any difference would end a program whose agent is upgraded.
-func convertToFirstDescription(header map[string]any, spec *pomonav1.StudySpec) {
-	delete(header, "evaluation_groups")
-	if spec.GetSamplingRate() == 1 {
-		uploadTimeout, joinTimeout := spec.GetUploadTimeout().AsDuration(), spec.GetJoinTimeout().AsDuration()
-		header["min_training_seconds"], header["max_training_seconds"] = (uploadTimeout - joinTimeout).Seconds(), uploadTimeout.Seconds()
-	}
 }
 
 // resolveTokens answers one token on each line with one patient index or placeholder for each.
@@ -285,8 +279,7 @@ func (session *session) startTraining(request *request) error {
 		approvals: session.daemon.approvals, approved: session.approved, study: session.study, ledger: session.daemon.ledger,
 		trainingPatients: patients[:request.PatientCount], evaluationPatients: patients[request.PatientCount:],
 		logger: slog.With("study", session.approved.Study), sessionCtx: session.ctx, placeholders: session.placeholders,
-		protocolVersion: session.protocolVersion,
-		requests:        make(chan struct{}), offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
+		requests: make(chan struct{}), offers: make(chan *offer), misses: make(chan error, 1), stopped: make(chan struct{}),
 	}
 	if err := session.daemon.startParticipant(session.daemonCtx, started); err != nil {
 		return err
@@ -302,13 +295,6 @@ func (session *session) setTiming(request *request) error {
 	// The upper bound keeps the conversion from overflowing, and exceeds every upload_timeout.
 	trainingTime := time.Duration(min(request.TrainingSeconds, 1e9) * float64(time.Second))
 	timing := client.Timing{TrainingTime: session.selectTrainingTime(trainingTime), SkipUnsampled: request.SkipUnsampled}
-	if session.protocolVersion == 1 {
-		// Its training_seconds is a measurement without a margin. A late sampled round is charged, and so gets the whole window.
-		timing = client.Timing{SkipUnsampled: true}
-		if trainingTime > 0 && session.study.GetSpec().GetSamplingRate() == 1 {
-			timing.TrainingTime = max(agent.RecommendedTimeFactor*trainingTime, minMeasuredTrainingTime)
-		}
-	}
 	return session.study.SetTiming(timing)
 }
 
@@ -338,9 +324,7 @@ func (session *session) waitForOffer(reportsMisses bool) (response, error) {
 	offer := session.offer
 	id, patients := offer.update.GetAttemptID(), offer.patients
 	payload := appendValues(appendValues(nil, offer.model.GetWeights()), session.placeholders.convertToValues(patients))
-	if session.protocolVersion > 1 {
-		payload = appendValues(payload, offer.coins)
-	}
+	payload = appendValues(payload, offer.coins)
 	marginTime, deadline := offer.update.GetDeadlines()
 	header := map[string]any{
 		"round":               id.GetRound(),

@@ -57,12 +57,10 @@ func (session *simulatedSession) handleRequest(request *request) (response, erro
 	switch operation := request.Operation; {
 	case request.fieldErr != nil:
 		return response{}, request.fieldErr
-	case operation == "open" && request.ProtocolVersion != protocolVersion:
-		return response{}, newProtocolVersionError(request.ProtocolVersion)
 	case operation == "open":
 		header := describeSpec(session.simulation.GetSpec())
 		header["min_training_seconds"], header["max_training_seconds"] = simulatedRoundSeconds, simulatedRoundSeconds
-		return response{header: header}, nil
+		return response{header: header}, checkProtocolVersion(request.ProtocolVersion)
 	case operation == "resolve":
 		return session.resolveTokens(request.payload), nil
 	case operation == "start":
@@ -127,7 +125,7 @@ func (session *simulatedSession) finishRound() error {
 	case len(session.unreported) > 0:
 		return fmt.Errorf("%d patients of round %d have no result, so a hospital would drop out", len(session.unreported), round.Number)
 	case session.failedCount > 0 && session.failedCount == session.resultCount:
-		return fmt.Errorf("all %d patients of round %d failed, so a hospital would drop out", session.failedCount, round.Number)
+		return fmt.Errorf("all %d patients of round %d failed, so a hospital would be charged for noise", session.failedCount, round.Number)
 	}
 	return session.simulation.FinishRound(round)
 }
@@ -171,7 +169,7 @@ func (session *simulatedSession) addResults(request *request) error {
 			err = cmp.Or(err, reportErr, accumulator.AddSegments(session.encoder.EncodePatient(current.evaluated)))
 		}
 		return err
-	case operation == "add_failed" || operation == "add_non_finite" || operation == "add_unlabeled" && isEvaluation:
+	case operation == "add_failed" || operation == "add_non_finite" || operation == "add_skipped" || operation == "add_unlabeled" && isEvaluation:
 		patients, decodeErr := decodeValues[uint32](request.payload)
 		if operation == "add_failed" {
 			session.failedCount += len(patients)

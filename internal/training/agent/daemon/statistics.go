@@ -50,7 +50,7 @@ func (daemon *daemon) contributeTable(
 	go daemon.watchTable(tableCtx, state, cancel)
 	started := &participant{
 		approvals: daemon.approvals, approved: approved, study: study, ledger: daemon.ledger, cohort: cohort, board: &daemon.board,
-		logger: logger, sessionCtx: tableCtx, placeholders: newPlaceholderTable(), protocolVersion: protocolVersion,
+		logger: logger, sessionCtx: tableCtx, placeholders: newPlaceholderTable(),
 		requests: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	// No program has to ask for an attempt.

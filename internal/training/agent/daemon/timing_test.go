@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -21,8 +20,6 @@ func TestTiming(t *testing.T) {
 		"sampling coins":             cluster.testSamplingCoins,
 		"unfinished patients":        cluster.testUnfinishedPatients,
 		"skipped unsampled patients": cluster.testDisconnectionWithSecretSample,
-		"measured time":              cluster.testMeasuredTimeOfFirstProtocol,
-		"reconnection of version 3":  cluster.testDescriptionOfFirstProtocol,
 		"stalled program":            cluster.testStalledProgram,
 		"failing program":            cluster.testFailingProgram,
 		"late program":               cluster.testLateProgram,
@@ -34,13 +31,10 @@ func TestTiming(t *testing.T) {
 	}
 }
 
-// startSkippingSessions starts sessions that get only the sampled patients. The first one has firstVersion of the protocol.
-func (cluster *testCluster) startSkippingSessions(t *testing.T, study string, firstVersion int) (sessions []testSession) {
-	for number, agent := range cluster.agents {
+// startSkippingSessions starts sessions that get only the sampled patients.
+func (cluster *testCluster) startSkippingSessions(t *testing.T, study string) (sessions []testSession) {
+	for _, agent := range cluster.agents {
 		settings := request{ProtocolVersion: protocolVersion, TrainingSeconds: trainingSeconds, SkipUnsampled: true}
-		if number == 0 && firstVersion == 1 {
-			settings = request{ProtocolVersion: 1, TrainingSeconds: 0.001}
-		}
 		sessions = append(sessions, agent.startSessionWith(t, study, settings, ""))
 	}
 	return sessions
@@ -99,12 +93,13 @@ func (cluster *testCluster) testUnfinishedPatients(t *testing.T) {
 
 func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "sampled", RoundCount: 1, SamplingRate: 0.5}, 3*time.Second, 6*time.Second)
-	sessions := cluster.startSkippingSessions(t, "sampled", 1)
+	sessions := cluster.startSkippingSessions(t, "sampled")
 	requestRound(sessions)
-	if patients, coins := sessions[0].waitForCoins(); len(patients) < 15 || len(patients) > 85 || len(coins) > 0 {
-		t.Errorf("protocol version 1 has %d patients and %d coins, expected about 50 and 0", len(patients), len(coins))
+	patients, coins := sessions[0].waitForCoins()
+	if len(patients) < 15 || len(patients) > 85 || slices.Contains(coins, false) {
+		t.Fatalf("the round has %d patients with the coins %v, expected about 50 sampled ones", len(patients), coins)
 	}
-	sessions[0].sendRequest(request{Operation: "add_clipped_sum", PatientCount: 1, payload: make([]byte, 8*parameterCount)}, "")
+	sessions[0].addClippedSum(patients[:1], 0, "")
 	testutil.RequireNoError(t, sessions[0].Close())
 	latePatients := sessions[1].waitForPatients()
 	finishEmptyRound(sessions[2:])
@@ -113,40 +108,5 @@ func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
 	}
 	if header := sessions[1].addClippedSum(latePatients, 0, ""); header["is_expired"] != true {
 		t.Errorf("response to a late sum is %v, expected is_expired", header)
-	}
-}
-
-// The first program has measured 1 ms, and is then late.
-func (cluster *testCluster) testMeasuredTimeOfFirstProtocol(t *testing.T) {
-	cluster.createStudy(t, &pomonav1.StudySpec{Name: "measured", RoundCount: 2}, 3*time.Second, 4*time.Second)
-	sessions := cluster.startSkippingSessions(t, "measured", 1)
-	requestRound(sessions)
-	if header, _ := sessions[0].readResponse(); header["seconds_left"].(float64) > minMeasuredTrainingTime.Seconds() {
-		t.Errorf("round 1 is %v, expected at most %v left", header, minMeasuredTrainingTime)
-	}
-	finishEmptyRound(sessions[1:])
-	cluster.waitForRelease(t, "measured", 1)
-	requestRound(sessions)
-	if header, _ := sessions[0].readResponse(); header["seconds_left"].(float64) <= minMeasuredTrainingTime.Seconds() {
-		t.Errorf("round 2 is %v, expected more than %v left", header, minMeasuredTrainingTime)
-	}
-}
-
-// The package of version 3 ends its program unless a reconnection gets the same answer to "open" as an agent of version 3 gave.
-func (cluster *testCluster) testDescriptionOfFirstProtocol(t *testing.T) {
-	for samplingRate, expectedWindow := range map[float64][2]any{1: {10.0, 30.0}, 0.5: {6.5, 19.5}} {
-		name := fmt.Sprint("described-", samplingRate)
-		spec := &pomonav1.StudySpec{Name: name, RoundCount: 2, SamplingRate: samplingRate, Evaluation: &pomonav1.EvaluationSpec{Interval: 2}}
-		cluster.createStudy(t, spec, 20*time.Second, 30*time.Second)
-		header, _ := cluster.agents[0].connect(t).sendRequest(request{Operation: "open", ProtocolVersion: 1, Study: name}, "")
-		if window := [2]any{header["min_training_seconds"], header["max_training_seconds"]}; window != expectedWindow {
-			t.Errorf("sampling_rate %v: the training window is %v, expected %v", samplingRate, window, expectedWindow)
-		}
-		expectedKeys := []string{
-			"clip_norm", "evaluation_task", "hash", "max_training_seconds", "min_training_seconds", "round_count", "sampling_rate", "tensors",
-		}
-		if keys := slices.Sorted(maps.Keys(header)); !slices.Equal(keys, expectedKeys) {
-			t.Errorf("sampling_rate %v: the keys are %v, expected %v", samplingRate, keys, expectedKeys)
-		}
 	}
 }

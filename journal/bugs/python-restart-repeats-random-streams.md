@@ -1,0 +1,9 @@
+# A restarted program repeated its first round's dropout masks
+
+Found by a model tester. A seeded program that ran once for each round gave two steps a correlation of 0.94.
+
+**Cause.** Each round's key was the next draw of a generator that started with the process.
+
+**Fix.** The key is a hash of the seed, the study's name, the round and the attempt.
+
+**Test.** `test_restarted_program_continues_with_new_masks`.

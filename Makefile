@@ -128,7 +128,7 @@ CHECK_PYTHON_MODULES = $(PYTHON) -c 'import importlib.util, sys; sys.exit(not al
 # pytest runs one test at a time, so each file gets its own process, and PYTHON_JOBS of them run at once, slowest first.
 # REQUIRE_PYTHON=1 fails instead of skipping.
 PYTHON_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 4)))
-SLOW_PYTHON_TESTS = $(patsubst %,python/tests/test_%.py,differential allowlist training runner)
+SLOW_PYTHON_TESTS = $(patsubst %,python/tests/test_%.py,differential allowlist training runner neighbors)
 PYTHON_TESTS = $(SLOW_PYTHON_TESTS) $(filter-out $(SLOW_PYTHON_TESTS),$(wildcard python/tests/test_*.py))
 test-python:
 	@if $(CHECK_PYTHON_MODULES); then echo $(PYTHON_TESTS) | xargs -n 1 -P $(PYTHON_JOBS) sh -c \

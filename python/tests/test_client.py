@@ -16,7 +16,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 import pomona
 from attempts import FULL_ROSTER
 from conftest import REPOSITORY
-from dev_cluster import HOSPITAL_COUNT, generate_tokens, write_study_file
+from dev_cluster import HOSPITAL_COUNT, generate_tokens, run_pomona, write_study_file
 from log_to_tensorboard import log_study
 from recipes import baseline_table, whitened_regression
 
@@ -184,3 +184,8 @@ def test_diabetes_example_runs_the_whole_project(binary, tmp_path):
     assert list(map(float, stays)) == pytest.approx([first_rows["time_in_hospital"].mean(), *stays_by_label], abs=0.15)
     assert "\n| 80 or over | " in report
     assert all((tmp_path / name).read_bytes()[1:4] == b"PNG" for name in re.findall(r"\((\S+\.png)\)", report))
+
+
+def test_package_version_follows_the_release(binary: None) -> None:
+    cluster_version = json.loads(run_pomona("version", "--json"))["cluster_version"]
+    assert pomona.__version__.startswith(f"{cluster_version}.")

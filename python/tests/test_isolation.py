@@ -301,10 +301,10 @@ def test_list_of_items_is_not_saved_as_state(dataset, monkeypatch):
     assert LocalTrainer(nn.Linear(4, 1), items, OWNERS, Experiment(items).compute_loss).run_round().any()
 
 
-@pytest.mark.parametrize(("name", "is_program"), [("installed", False), ("installed_program", True)])
-def test_distribution_on_the_search_path_is_a_library(tmp_path, monkeypatch, name, is_program):
-    (tmp_path / "installed-1.dist-info").mkdir()
-    (tmp_path / "installed-1.dist-info/RECORD").write_text("installed/__init__.py,,\n")
+@pytest.mark.parametrize(("name", "is_program"), [("transformers", False), ("transformers_of_mine", True)])
+def test_only_named_distributions_are_libraries(tmp_path, monkeypatch, name, is_program):
+    (tmp_path / f"{name}-1.dist-info").mkdir()
+    (tmp_path / f"{name}-1.dist-info/RECORD").write_text(f"{name}/__init__.py,,\n")
     monkeypatch.syspath_prepend(tmp_path)
     specification = importlib.util.spec_from_file_location(name, tmp_path / name / "__init__.py")
     assert is_program_module(importlib.util.module_from_spec(specification)) == is_program

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -21,6 +22,7 @@ from torch import nn
 from torch.utils.data import TensorDataset
 
 import local_round
+from dev_cluster import wait_until
 from local_round import LocalStudy, LocalTrainer, compute_relative_error
 from pomona import _processes, _scheduler
 from pomona._clipping import ClippedSum
@@ -111,12 +113,17 @@ def spin_forever():
         pass
 
 
+def suspend_forever():
+    while True:
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+
 BLOCKING_CALLS = {
     "sleep": lambda: time.sleep(3600),
     "loop": spin_forever,
     "regex that holds the interpreter lock": lambda: re.fullmatch(r"(a+)+", "a" * 60 + "!"),
     "extension that holds the interpreter lock": lambda: ctypes.PyDLL(None).sleep(3600),
-    "suspension": lambda: os.kill(os.getpid(), signal.SIGSTOP),
+    "suspension": suspend_forever,
 }
 
 
@@ -134,6 +141,26 @@ def test_patient_who_blocks_delays_nobody_and_is_left_unfinished(name, task, cor
     assert max(study.report_seconds) < TIMEOUT_SECONDS / 2
     assert len(list_worker_ids(study)) <= core_count
     check_results(study.run_round(others), expected)
+
+
+def test_call_that_keeps_computing_is_suspended_while_others_need_the_core(tmp_path, monkeypatch):
+    def compute_loss(model, value):
+        if value == 1:
+            (tmp_path / "pid").symlink_to(f"/proc/{os.getpid()}")
+            spin_forever()
+        elif value == 2:
+            wait_until(lambda: "State:\tT" in (tmp_path / "pid/status").read_text(), "the first call is suspended", 15)
+        return model(torch.ones(1))
+
+    def start_task_and_wait(scheduler, *arguments):
+        start_task(scheduler, *arguments)
+        wait_until((tmp_path / "pid").exists, "the first call has started")
+
+    study = LocalStudy(nn.Linear(1, 1, bias=False), [1, 2, 2, 2], compute_loss, [0], 100)
+    install_fake_clock(monkeypatch, {0})
+    start_task = _scheduler.RoundScheduler._start_task
+    monkeypatch.setattr(_scheduler.RoundScheduler, "_start_task", start_task_and_wait)
+    assert (study.run_round(timeout_seconds=TIMEOUT_SECONDS).item(), study.zeroed_counts) == (3, {})
 
 
 def test_slow_patients_are_added_once_they_finish(tmp_path, monkeypatch):
@@ -251,10 +278,14 @@ def test_idle_workers_that_are_killed_lose_no_patient():
 
 
 def test_suspended_worker_loses_no_patient():
+    def resume_worker():
+        with suppress(ProcessLookupError):  # The scheduler resumes a slow worker too, and may have stopped it since.
+            os.kill(process_id, signal.SIGCONT)
+
     study = create_study(lambda: None, [])
     expected, (process_id,) = study.run_round(), list_worker_ids(study)
     os.kill(process_id, signal.SIGSTOP)
-    (timer := threading.Timer(1, os.kill, (process_id, signal.SIGCONT))).start()
+    (timer := threading.Timer(1, resume_worker)).start()
     check_results(study.run_round(timeout_seconds=8), expected)
     timer.join()
 

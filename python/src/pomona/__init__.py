@@ -9,6 +9,9 @@ from pomona._command import CommandError
 from pomona._connection import AgentError, AgentUnavailableError, NotApprovedError
 from pomona._study import Patient, Round, Study, StudyResult, open_study
 
+# The first number is the release's cluster version. pip replaces an installed package only if this has changed.
+__version__ = "5.0.0"
+
 __all__ = [
     "AgentError",
     "AgentUnavailableError",

@@ -156,6 +156,7 @@ def _bind_one_hot(function: Any, _: Any, /, tensor: Tensor, num_classes: int) ->
 
 
 def _bind_dropout(spatial_rank: int, _: Any, __: Any, /, input: Tensor, p: float, training: bool) -> Call:
+    _require_condition(not isinstance(p, Tensor), "a tensor in place of a number")
     if not training or p == 0:
         return Call(Tensor.to, (input, input.dtype), {})
     _require_condition(not spatial_rank or input.ndim == spatial_rank + 2, "an input without a batch dimension")

@@ -45,6 +45,8 @@ class Cohort(NamedTuple):
     patients: PatientTable
     # It runs in the template process, with a runner that has random weights. It may raise ValueError.
     select_examples: Callable[[PatientRunner], Examples]
+    # The examples that the caller has supplied. Their classes and functions can reach state.
+    declared_examples: Sequence[Any] = ()
 
 
 class Trainer(NamedTuple):
@@ -162,7 +164,8 @@ class Engine:
 
 def create_cohort(patients: Sequence[Any], examples: Sequence[Any]) -> Cohort:
     """Return a cohort whose fictitious patients the caller has declared."""
-    return Cohort(PatientList(patients), lambda _: Examples(examples, examples, "every patient of examples", examples))
+    selected = Examples(examples, examples, "every patient of examples", examples)
+    return Cohort(PatientList(patients), lambda _: selected, examples)
 
 
 def _prepare_worker(
@@ -171,7 +174,8 @@ def _prepare_worker(
     """Run every check, and plan the batches. This runs in the template process."""
     task = trainer.evaluation_task or ""
     compute_metrics = trainer.compute_metrics and partial(collect_metrics, trainer.compute_metrics, task)
-    runner = PatientRunner(trainer.model, trainer.compute_loss, compute_metrics, trainer.records)
+    declared = [example for cohort in trainer.cohorts.values() for example in cohort.declared_examples]
+    runner = PatientRunner(trainer.model, trainer.compute_loss, compute_metrics, trainer.records, declared)
     unshare_memory(runner.find_objects().objects.values())
     own_weights = {name: parameter.detach().clone() for name, parameter in runner.parameters.items()}
     weights, summaries, planned = _preflight.generate_weights(runner.parameters), {}, {}

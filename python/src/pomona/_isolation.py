@@ -20,8 +20,9 @@ from torch.overrides import TorchFunctionMode, redispatch_function
 
 from pomona._patients import copy_patient
 from pomona._randomness import seed_generators
-from pomona._references import GENERATOR_TYPES, ObjectGraph
+from pomona._references import GENERATOR_TYPES, ObjectGraph, find_patient_references
 from pomona._state import StateSnapshot, has_plain_storage
+from pomona._unsharing import unshare_memory
 from pomona._weights import Tensors, _create_address_array, split_tensors, unwrap_module, walk_modules
 
 # It maps the model and one patient to a result.
@@ -60,6 +61,10 @@ class ModeState(NamedTuple):
     generators: list[Any]
     # Whether state other than the parameters may depend on the weights.
     has_derived_state: bool
+    # By ID.
+    objects: dict[int, Any]
+    # By the IDs of a patient's classes that `objects` lacks, the state that also covers those.
+    extensions: dict[tuple[int, ...], "ModeState"]
 
 
 def restore_keywords(function: Any, keywords: dict[str, Any] | None) -> dict[str, Any]:
@@ -116,18 +121,21 @@ class PatientRunner:
         compute_loss: PatientFunction,
         compute_metrics: PatientFunction | None,
         records: Sequence[object],
+        examples: Sequence[object] = (),
     ) -> None:
         """`records` are the containers of the patients' data, which is not state."""
         self.model, self.parameters = unwrap_module(model), split_tensors(model)[0]
         self._compute_loss, self._compute_metrics, self._records = compute_loss, compute_metrics, records
+        self._example_roots = find_patient_references(list(examples)).shared
         self._initial_state: StateSnapshot | None = None
         # By is_training.
         self.modes: dict[bool, ModeState] = {}
         self._is_training = True
 
-    def find_objects(self) -> ObjectGraph:
-        """Return every object whose state is restored after a call."""
-        return ObjectGraph([self.model, self._compute_loss, self._compute_metrics], self._records)
+    def find_objects(self, patient_roots: Sequence[object] = ()) -> ObjectGraph:
+        """Return every object whose state is restored after a call for a patient who references `patient_roots`."""
+        roots = self.model, self._compute_loss, self._compute_metrics, *self._example_roots, *patient_roots
+        return ObjectGraph(roots, self._records)
 
     def set_weights(self, weights: Tensors, is_evaluation: bool) -> None:
         """Prepare for `compute_gradient` and, if `is_evaluation`, for `compute_metrics`."""
@@ -151,21 +159,32 @@ class PatientRunner:
                 self.model.train(self._is_training)
             for module in evaluation_modules:
                 module.training = False
-            snapshot = StateSnapshot(graph := self.find_objects(), snapshot)
-            self.modes[self._is_training] = ModeState(
-                snapshot,
-                graph.select_instances(torch.Tensor),
-                [item for item in graph.select_instances(GENERATOR_TYPES) if item is not torch.default_generator],
-                monitor.has_call or _has_array_alias(graph, self.parameters),
-            )
+            graph = self.find_objects()
+            mode = _save_mode(graph, snapshot, monitor.has_call or _has_array_alias(graph, self.parameters))
+            self.modes[self._is_training], snapshot = mode, mode.snapshot
+
+    def _extend_mode(self, mode: ModeState, shared_objects: Sequence[object]) -> ModeState:
+        """Return a state that covers what one patient reaches. No other patient affects it, or can make it raise."""
+        if not (roots := [item for item in shared_objects if id(item) not in mode.objects]):
+            return mode
+        if (extended := mode.extensions.get(key := tuple(map(id, roots)))) is None:
+            unshare_memory((graph := self.find_objects(roots)).objects.values())
+            extended = _save_mode(graph, mode.snapshot, mode.has_derived_state)
+            if all(isinstance(item, type) for item in roots):  # Any other root may be that of a single patient.
+                mode.extensions[key] = extended
+        return extended
 
     @contextmanager
-    def isolate_call(self, is_training: bool, seed: int, monitor: _Monitor | None = None) -> Iterator[None]:
-        """Provide the round's weights and the random streams of `seed`, and undo every change on exit."""
+    def isolate_call(
+        self, is_training: bool, seed: int, monitor: _Monitor | None = None, patient: Any = None
+    ) -> Iterator[Any]:
+        """Provide the round's weights, the streams of `seed` and a copy of `patient`. Undo every change on exit."""
         mode = self.modes[is_training]
         if is_training != self._is_training:
             mode.snapshot.restore_state(False)
             self._is_training = is_training
+        references = find_patient_references(patient)
+        mode = self._extend_mode(mode, references.shared)
         seed_generators(seed, mode.generators)
         # An enclosing block of torch.autocast or parametrize.cached keeps functions of the weights until it ends.
         torch.clear_autocast_cache()
@@ -174,8 +193,11 @@ class PatientRunner:
         eager_mode = torch.compiler.set_stance("force_eager") if "torch._dynamo" in sys.modules else nullcontext()
         with torch.set_grad_enabled(is_training), eager_mode:
             try:
+                patient = copy_patient(patient)
+                if references.generators:
+                    seed_generators(seed, mode.generators + find_patient_references(patient).generators)
                 with monitor or nullcontext():
-                    yield
+                    yield patient
             finally:
                 try:
                     mode.snapshot.restore_state(monitor is None or monitor.has_untracked_access)
@@ -193,17 +215,21 @@ class PatientRunner:
         return convert_loss("the result of compute_loss", self._compute_loss(self.model, patient))
 
     def compute_gradient(self, patient: Any, seed: int = 0) -> GradientResult:
-        patient = copy_patient(patient)
-        with self.isolate_call(True, seed, _Monitor()):
-            if (loss := self.call_function(True, patient)).requires_grad:
+        with self.isolate_call(True, seed, _Monitor(), patient) as copied:
+            if (loss := self.call_function(True, copied)).requires_grad:
                 torch.autograd.backward(loss)  # Reentrant activation checkpointing does not support autograd.grad.
             return GradientResult(loss.clone(), [parameter.grad for parameter in self.parameters.values()])
 
     def compute_metrics(self, patient: Any, seed: int = 0) -> Tensors:
-        patient = copy_patient(patient)
-        with self.isolate_call(False, seed, _Monitor()):
+        with self.isolate_call(False, seed, _Monitor(), patient) as copied:
             # A result may view state that is about to be restored.
-            return {name: value.detach().clone() for name, value in self.call_function(False, patient).items()}
+            return {name: value.detach().clone() for name, value in self.call_function(False, copied).items()}
+
+
+def _save_mode(graph: ObjectGraph, base: StateSnapshot, has_derived_state: bool) -> ModeState:
+    generators = [item for item in graph.select_instances(GENERATOR_TYPES) if item is not torch.default_generator]
+    tensors = graph.select_instances(torch.Tensor)
+    return ModeState(StateSnapshot(graph, base), tensors, generators, has_derived_state, graph.objects, {})
 
 
 def convert_loss(description: str, loss: object) -> torch.Tensor:

@@ -15,6 +15,7 @@ from pomona._allowlist import VectorizationError
 from pomona._clipping import MAX_PRODUCT_ROW_COUNT, FactoredGradient
 from pomona._isolation import PatientRunner
 from pomona._processes import call_in_fork
+from pomona._randomness import BatchStreams
 from pomona._tracing import CallTracer, Program
 from pomona._vectorized import MIN_SLOT_COUNT, run_batch
 
@@ -64,7 +65,9 @@ class BatchPlanner:
         program, leaves = self._loss_tracer.trace_call(example), tree_leaves(example)
         if MIN_SLOT_COUNT * program.activation_bytes > self._max_batch_bytes:
             raise VectorizationError(_MEMORY_MESSAGE)
-        gradients = run_batch(program, True, self._weights, [leaf.detach()[None] for leaf in leaves], None).gradients
+        # This batch draws its dropout masks as a round does, so what would end a worker raises here.
+        columns, streams = [leaf.detach()[None] for leaf in leaves], BatchStreams(b"", [0])
+        gradients = run_batch(program, True, self._weights, columns, streams).gradients
         slot_bytes = program.activation_bytes + sum(leaf.nbytes for leaf in tree_leaves(gradients) if leaf is not None)
         limit = self._max_batch_bytes // slot_bytes
         for gradient in gradients:

@@ -4,15 +4,13 @@ import dis
 import gc
 import os
 import random
-import site
 import sys
 import sysconfig
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import cache, partial, partialmethod
-from importlib.metadata import distributions
+from functools import _lru_cache_wrapper, cache, partial, partialmethod
 from types import (
     BuiltinMethodType,
     CellType,
@@ -23,7 +21,7 @@ from types import (
     MethodType,
     ModuleType,
 )
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -35,10 +33,22 @@ from pomona._weights import unwrap_module
 
 GENERATOR_TYPES = (torch.Generator, np.random.Generator, np.random.RandomState, random.Random)
 
-_LIBRARY_PATHS = (
-    *(sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages(), "<frozen"),
-    *(os.path.dirname(path) + os.sep for path in (np.__file__, torch.__file__, __file__)),
+# The global variables and class attributes of these packages, and of the standard library, are trusted to carry no
+# record to the next call. All other code is the program's, wherever it is installed.
+_TRUSTED_PACKAGES = frozenset(
+    """
+    PIL _pytest accelerate attr dateutil einops functorch huggingface_hub joblib lightning matplotlib monai mpmath numpy
+    opacus opt_einsum optree packaging pandas peft polars pyarrow pydantic pydantic_core pytest pytorch_lightning pytz
+    safetensors scipy sklearn sympy timm tokenizers torch torch_geometric torchaudio torchgen torchmetrics torchvision
+    tqdm transformers typing_extensions
+    """.split()  # noqa: SIM905
 )
+_STANDARD_LIBRARY_PATH = sysconfig.get_path("stdlib") + os.sep
+# These are trusted also if they are not on the search path, as after an editable installation.
+_LIBRARY_PATHS = ("<frozen", *(os.path.dirname(path) + os.sep for path in (np.__file__, torch.__file__, __file__)))
+# deepcopy returns these unchanged, and they may reference state.
+_UNCOPIED_TYPES = (FunctionType, BuiltinMethodType, ModuleType, weakref.ref, property, _lru_cache_wrapper)
+_COPY_METHODS = frozenset({"__deepcopy__", "__reduce__", "__reduce_ex__"})
 _CONTAINER_TYPES = frozenset({list, tuple, dict})
 _SCALAR_TYPES = frozenset({str, bytes, int, float, bool, type(None)})
 # Instances of these packages' classes belong to the process, and other threads depend on their state.
@@ -51,7 +61,7 @@ _PROCESS_PACKAGES = (
 class ObjectGraph:
     """The objects that `roots` reach through attributes, containers, closures, and the program's own globals.
 
-    It leaves out datasets, `excluded`, and the globals and class attributes of installed libraries.
+    It leaves out datasets, `excluded`, and the globals and class attributes of trusted libraries.
     """
 
     def __init__(self, roots: Iterable[object], excluded: Iterable[object] = ()) -> None:
@@ -100,22 +110,51 @@ class ObjectGraph:
                 self._pending.append(namespace.get(name))
 
 
+class PatientReferences(NamedTuple):
+    # What a copy of the patient may share with other patients, such as the program's classes and functions.
+    shared: list[Any]
+    # The patient's own random generators.
+    generators: list[Any]
+
+
+def find_patient_references(patient: object) -> PatientReferences:
+    """This runs none of the program's code."""
+    references, visited = PatientReferences([], []), {}
+    pending: list[Any] = [patient]
+    while pending:
+        kind: Any = type(value := pending.pop())
+        if kind in _SCALAR_TYPES or kind is torch.Tensor or id(value) in visited:
+            continue
+        visited[id(value)] = value
+        if kind in _CONTAINER_TYPES:
+            pending.extend((*value.values(), *value) if kind is dict else value)
+        elif issubclass(kind, type):
+            references.shared.extend([value] if is_program_class(value) else ())
+        elif issubclass(kind, GENERATOR_TYPES):
+            references.generators.append(value)
+        elif issubclass(kind, _UNCOPIED_TYPES) or _has_own_copy_method(kind):
+            references.shared.append(value)
+        elif not _is_process_resource(kind):
+            pending.extend(_iterate_references(value))
+    return references
+
+
 @cache
-def _find_library_paths(search_paths: tuple[str, ...]) -> tuple[str, ...]:
-    """Add to `_LIBRARY_PATHS` the packages that are installed in another of `search_paths`, as by pip's --target."""
-    paths = set(_LIBRARY_PATHS)
-    for directory in map(os.path.abspath, search_paths):
-        for distribution in () if directory.startswith(_LIBRARY_PATHS) else distributions(path=[directory]):
-            # The RECORD of an editable installation does not list its sources.
-            for line in (distribution.read_text("RECORD") or "").splitlines():
-                name, separator, _ = line.partition(",")[0].partition("/")
-                if name:
-                    paths.add(os.path.join(directory, name) + (os.sep if separator else ""))
-    return tuple(paths)
+def _has_own_copy_method(kind: type) -> bool:
+    return any(is_program_class(base) and not _COPY_METHODS.isdisjoint(vars(base)) for base in kind.__mro__)
 
 
+@cache
 def _is_program_path(path: str) -> bool:
-    return not path.startswith(_find_library_paths(tuple(sys.path)))
+    if path.startswith(_LIBRARY_PATHS):
+        return False
+    for directory in _STANDARD_LIBRARY_PATH, *(os.path.join(os.path.abspath(item), "") for item in sys.path):
+        if path.startswith(directory):
+            name = path.removeprefix(directory).partition(os.sep)[0].removesuffix(".py")
+            is_standard = directory == _STANDARD_LIBRARY_PATH and name not in ("site-packages", "dist-packages")
+            if is_standard or name in _TRUSTED_PACKAGES:
+                return False
+    return True
 
 
 def is_program_code(code: CodeType) -> bool:
@@ -130,6 +169,14 @@ def is_program_module(module: ModuleType | None) -> bool:
 
 def is_program_class(kind: type) -> bool:
     return kind.__module__ not in sys.modules or is_program_module(sys.modules[kind.__module__])
+
+
+def is_program_cache(value: object) -> bool:
+    """Return whether `value` is the result of `functools.lru_cache` for anything but a trusted library's function."""
+    if type(value) is not _lru_cache_wrapper:
+        return False
+    function = vars(value).get("__wrapped__")
+    return type(function) is not FunctionType or is_program_code(function.__code__)
 
 
 @cache
@@ -177,6 +224,10 @@ def _iterate_references(value: Any) -> Iterator[object]:
     elif kind is CellType:
         with suppress(ValueError):  # The cell is empty.
             yield value.cell_contents
+    elif is_program_cache(value):
+        # The cache's own dictionary is no state to restore, because a linked list must agree with it.
+        for item in gc.get_referents(value):
+            yield from item.values() if type(item) is dict else (item,)
     elif issubclass(kind, weakref.ref):
         yield value()
     elif issubclass(kind, RecursiveScriptModule):

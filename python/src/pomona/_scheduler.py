@@ -1,10 +1,11 @@
 """Distributes a round's tasks to the workers, and reports which patients have finished.
 
 No timer here omits a patient: the agent alone decides what an unfinished one means. A slow call only stops counting
-toward the number of workers, so that the other patients do not wait for it.
+toward the number of workers, and is suspended while the others need every core, so that they do not wait for it.
 """
 
 import math
+import os
 import signal
 import time
 from collections import defaultdict, deque
@@ -54,6 +55,8 @@ class RoundScheduler:
         self._running: dict[Channel, tuple[Assignment, float]] = {}
         # The unreported results, by the worker whose total has their gradients. It may have exited.
         self._finished: dict[Channel, list[tuple[Assignment, Outcome]]] = defaultdict(list)
+        # Such a worker may hold its total's lock, or have sent a part of its result.
+        self._suspended: set[Channel] = set()
 
     def run_tasks(self, deadline: float) -> Iterator[Report]:
         """Yield a report whenever no call but a slow one remains, until `deadline`. Then call `stop_tasks`."""
@@ -70,6 +73,8 @@ class RoundScheduler:
                 progress_time = math.inf
                 yield from self._create_report()
             else:
+                slow_workers = {worker for worker, (_, slow_time) in self._running.items() if slow_time <= now}
+                self._set_suspended_workers(slow_workers if len(slow_times) >= self._core_count else set())
                 workers = {worker.connection: worker for worker in self._running}
                 wake_time = min(deadline, progress_time, now + _MAX_WAIT_SECONDS, *slow_times)
                 for connection in wait(workers, wake_time - now):
@@ -81,6 +86,12 @@ class RoundScheduler:
         for worker in self._pool.workers.keys() - reusable:
             self._pool.stop_worker(worker)
 
+    def _set_suspended_workers(self, workers: set[Channel]) -> None:
+        """A lower priority could not be raised again, and other programs would then starve a call that is only long."""
+        for worker in workers ^ self._suspended:
+            os.kill(self._pool.workers[worker], signal.SIGSTOP if worker in workers else signal.SIGCONT)
+        self._suspended = workers
+
     def _start_task(self, assignment: Assignment, slow_call_seconds: float) -> None:
         while self._idle and self._idle[-1].connection.poll():  # An idle worker sends nothing but its exit.
             self._pool.stop_worker(self._idle.pop())
@@ -91,6 +102,7 @@ class RoundScheduler:
         self._running[worker] = assignment, slow_time
 
     def _receive_result(self, worker: Channel) -> None:
+        self._set_suspended_workers(self._suspended - {worker})
         assignment = self._running.pop(worker)[0]
         try:
             outcome, is_last = worker.connection.recv()
@@ -99,6 +111,8 @@ class RoundScheduler:
             return
         self._finished[worker].append((assignment, outcome))
         if is_last:
+            with worker.lock_total():  # The worker may still be inside `write_total`.
+                pass
             self._pool.stop_worker(worker)
         else:
             self._idle.append(worker)
@@ -121,6 +135,7 @@ class RoundScheduler:
 
     def _create_report(self) -> Iterator[Report]:
         """Yield at most one report."""
+        self._set_suspended_workers(set())
         clipped_sum, results = np.zeros(self._total_length), []
         for worker in list(self._finished):
             if self._take_total(worker, clipped_sum):

@@ -3,6 +3,7 @@
 import array
 import copy
 import ctypes
+import gc
 import operator
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 from torch import nn
 from torch.jit._script import RecursiveScriptModule
 
-from pomona._references import ObjectGraph, get_script_attributes, is_program_class, list_slots
+from pomona._references import ObjectGraph, get_script_attributes, is_program_cache, is_program_class, list_slots
 
 # A storage up to this size is compared after every call, because some kernels update statistics without incrementing
 # a version counter. A larger one is compared only after an operation that can write to it.
@@ -91,6 +92,23 @@ class _SavedTensor:
             if saved is None and hooks:
                 hooks.clear()
         self._version = self._get_version()
+
+
+class _SavedCache:
+    """A function of `functools.lru_cache`. A single entry cannot be removed, so a cache with a new one is emptied."""
+
+    def __init__(self, function: Any) -> None:
+        self._function, self._entries = function, self._list_entries(function)
+
+    @staticmethod
+    def _list_entries(function: Any) -> list[object]:
+        """The statistics cannot show a change, because they restart when another snapshot empties the cache."""
+        dictionaries = (item for item in gc.get_referents(function) if type(item) is dict)
+        return [part for dictionary in dictionaries for part in (*dictionary, *dictionary.values())]
+
+    def restore_entries(self) -> None:
+        if not _are_identical(self._list_entries(self._function), self._entries):
+            self._function.cache_clear()
 
 
 class StateSnapshot:
@@ -194,6 +212,8 @@ def _create_restorers(graph: ObjectGraph) -> Iterator[Callable[[], None]]:
             yield partial(_restore_array, value, np.array(value))
         elif issubclass(kind, bytearray | array.array):
             yield partial(operator.setitem, value, slice(None), copy.copy(value))
+        elif is_program_cache(value):
+            yield _SavedCache(value).restore_entries
         elif issubclass(kind, RecursiveScriptModule):
             for name, attribute in get_script_attributes(value).items():
                 yield partial(value._c.setattr, name, attribute)

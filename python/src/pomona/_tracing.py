@@ -6,6 +6,7 @@ patient with those shapes, and a batch runs the program instead of the caller's 
 
 import dis
 import inspect
+import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import cache, cached_property
@@ -32,11 +33,11 @@ from pomona._decompositions import call_decomposed, is_fused
 from pomona._isolation import PatientRunner, restore_keywords
 from pomona._patients import copy_patient
 from pomona._randomness import detect_entropy_use, hash_generators
-from pomona._references import is_program_code
 from pomona._state import has_plain_storage
 from pomona._weights import share_memory
 
 _DTYPES = (torch.float32, torch.float64, torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8, torch.bool)
+_TRUSTED_PATHS = tuple(os.path.dirname(path) + os.sep for path in (torch.__file__, __file__))
 _LITERAL_TYPES = (type(None), type(...), int, float, str, np.number, torch.dtype, torch.device, torch.Size)
 
 
@@ -255,11 +256,14 @@ class _Tracer(TorchFunctionMode):
 
 
 def _has_exception_handler() -> bool:
-    """Return whether a function of the program that the tracer has called has a try statement or is in a with block."""
+    """Return whether a function that the tracer has called has a try statement or is in a with block.
+
+    Only PyTorch's functions and this package's are known to pass such an exception on.
+    """
     frame = inspect.currentframe()
     while frame is not None and frame.f_code is not _Tracer.record_call.__code__:
-        is_own_code = frame.f_globals.get("__package__") == __package__
-        if not is_own_code and is_program_code(frame.f_code) and _may_handle_exception(frame.f_code, frame.f_lasti):
+        is_trusted = frame.f_code.co_filename.startswith(_TRUSTED_PATHS)
+        if not is_trusted and _may_handle_exception(frame.f_code, frame.f_lasti):
             return True
         frame = frame.f_back
     return False

@@ -1,7 +1,9 @@
 """One worker process's part of a round: batches of patients, and single patients."""
 
 import math
+import sys
 from collections.abc import Callable, Sequence
+from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,6 +17,7 @@ from pomona._patients import Indexes, PatientTable
 from pomona._planning import BatchPlan
 from pomona._processes import Channel
 from pomona._randomness import BatchStreams, derive_seed
+from pomona._references import is_program_module
 from pomona._study import EVALUATED_ROW
 from pomona._vectorized import Failure, run_batch
 from pomona._weights import Tensors
@@ -85,7 +88,8 @@ class Worker(NamedTuple):
                 self.runner.set_weights(self.round_weights, task.is_evaluation)
                 runner_round = task.round_number
             try:
-                self._add_patient(task, total, channel)
+                if not self._add_patient(task, total, channel):
+                    return
             except RestorationError:
                 channel.send_result(create_outcome([RestorationError.__name__], [math.nan]), is_last=True)
                 return
@@ -110,8 +114,12 @@ class Worker(NamedTuple):
         metrics = encode_metrics(self.evaluation_task, result.outputs, causes == "")
         channel.send_result(Outcome(causes, norms, metrics.row_counts, metrics.rows))
 
-    def _add_patient(self, task: Task, total: ClippedSum, channel: Channel) -> None:
-        """A call that raises counts as zero. Ending the round would reveal such a record without noise."""
+    def _add_patient(self, task: Task, total: ClippedSum, channel: Channel) -> bool:
+        """Return whether the process may compute another patient.
+
+        A call that raises counts as zero. Ending the round would reveal such a record without noise.
+        """
+        module_count = len(sys.modules)
         patient = self.cohorts[task.is_evaluation][0].get_patient(int(task.patient_indexes[0]))
         seed, norm = derive_seed(task.key, int(task.stream_ids[0])), math.nan
         result, cause = _call_function(self.runner.compute_gradient, patient, seed)
@@ -120,14 +128,21 @@ class Worker(NamedTuple):
                 norm = total.add_gradient(result.gradients, bool(task.is_sampled[0]))
             if not task.is_evaluation:
                 cause = cause or ("" if math.isfinite(norm) else NON_FINITE_CAUSE)
-                channel.send_result(create_outcome([cause], [norm]))
-                return
+                channel.send_result(create_outcome([cause], [norm]), is_last := _has_new_module(module_count))
+                return not is_last
         fields, cause = _call_function(self.runner.compute_metrics, patient, seed)
         outcome = create_outcome([cause], [norm])
         if not cause:
             metrics = encode_metrics(self.evaluation_task, fields)
             outcome = outcome._replace(row_counts=metrics.row_counts, rows=metrics.rows)
-        channel.send_result(outcome)
+        channel.send_result(outcome, is_last := _has_new_module(module_count))
+        return not is_last
+
+
+def _has_new_module(module_count: int) -> bool:
+    """Return whether a call has imported a module of the program, whose state no snapshot has."""
+    new_modules = islice(list(sys.modules.values()), module_count, None) if len(sys.modules) > module_count else ()
+    return any(map(is_program_module, new_modules))
 
 
 def _call_function(function: Callable[[Any, int], Any], patient: Any, seed: int) -> tuple[Any, str]:

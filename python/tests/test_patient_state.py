@@ -1,0 +1,199 @@
+"""State that only a patient, a cache or an installed package reaches does not pass to the next patient."""
+
+import importlib
+import sys
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cache, lru_cache
+from types import SimpleNamespace
+from typing import ClassVar, NamedTuple
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from local_round import LocalStudy, check_study
+
+# Without restoration, the first patient would scale the others.
+VALUES = [1000.0, 2.0, 3.0, 4.0]
+MAXIMA = [1.0]
+GENERATOR = np.random.default_rng(0)
+
+
+def swap_maximum(maxima, value):
+    """Return 1 unless an earlier call's state has remained."""
+    previous, maxima[0] = float(maxima[0]), max(float(maxima[0]), value)
+    return previous
+
+
+@dataclass
+class GlobalPatient:
+    value: float
+
+    def __call__(self):
+        return swap_maximum(MAXIMA, self.value)
+
+
+@dataclass
+class AttributePatient:
+    value: float
+    maxima: ClassVar = [1.0]
+
+    def __call__(self):
+        return swap_maximum(self.maxima, self.value)
+
+
+class TuplePatient(NamedTuple):
+    value: float
+
+    def __call__(self):
+        return swap_maximum(MAXIMA, self.value)
+
+
+class UncopiedPatient(SimpleNamespace):
+    def __deepcopy__(self, _):
+        return self
+
+    def __call__(self):
+        return swap_maximum(self.maxima, self.value)
+
+
+class CopyingPatient(SimpleNamespace):
+    def __deepcopy__(self, _):
+        return CopyingPatient(value=swap_maximum(MAXIMA, self.value))
+
+    def __call__(self):
+        return self.value
+
+
+def create_cached_patient(get_maxima):
+    return lambda value, _: lambda: swap_maximum(get_maxima(), value)
+
+
+def warm_cache(function):
+    function()
+    return function
+
+
+# Each maps a value and a shared list to a patient, who is a function.
+PATIENT_BUILDERS = {
+    "global variable": lambda value, _: GlobalPatient(value),
+    "class attribute": lambda value, _: AttributePatient(value),
+    "named tuple": lambda value, _: TuplePatient(value),
+    "bound method": lambda value, _: GlobalPatient(value).__call__,
+    "closure": lambda value, maxima: lambda: swap_maximum(maxima, value),
+    "factory": lambda value, maxima: defaultdict(lambda: swap_maximum(maxima, value)),
+    "object that is its own copy": lambda value, maxima: UncopiedPatient(value=value, maxima=maxima),
+    "copy method": lambda value, _: CopyingPatient(value=value),
+    "cache": create_cached_patient(cache(lambda: torch.ones(1))),
+    "warm cache": create_cached_patient(warm_cache(cache(lambda: torch.ones(1)))),
+    "warm bounded cache": create_cached_patient(warm_cache(lru_cache(1)(lambda: torch.ones(1)))),
+}
+
+
+def compute_loss(model, patient):
+    return model(torch.tensor([float(patient[0] if isinstance(patient, dict) else patient())]))
+
+
+def create_study(patients, example):
+    return LocalStudy(nn.Linear(1, 1, bias=False), patients, compute_loss, [example], 1e6)
+
+
+@pytest.mark.parametrize("has_example", [True, False])
+@pytest.mark.parametrize("name", PATIENT_BUILDERS)
+def test_state_that_only_a_patient_reaches_is_restored(name, has_example):
+    maxima = [1.0]
+    *patients, example = (PATIENT_BUILDERS[name](value, maxima) for value in [*VALUES, 5.0])
+    study = create_study(patients, example if has_example else {0: 1})
+    assert [study.run_round().item() for _ in range(2)] == [len(VALUES)] * 2
+
+
+def test_warm_cache_keeps_its_entries():
+    def is_table_cached():
+        return load_table() is table
+
+    table = (load_table := lru_cache(2)(lambda: torch.ones(1)))()
+    assert create_study([is_table_cached] * 3, is_table_cached).run_round().item() == 3
+
+
+class DrawingPatient(SimpleNamespace):
+    def __call__(self):
+        return (self.generator or GENERATOR).random()
+
+
+@pytest.mark.parametrize("generator", [None, np.random.default_rng(0)])
+def test_generator_that_only_a_patient_reaches_has_a_stream_for_each_round(generator):
+    study = create_study([DrawingPatient(generator=generator)] * 2, {0: 1})
+    draws = [study.run_round([patient], key).item() for key in (b"1", b"2") for patient in (0, 1)]
+    assert len(set(draws)) == 4
+    assert study.run_round(key=b"2").item() == pytest.approx(sum(draws[2:]))
+
+
+def test_state_of_one_patient_that_cannot_be_saved_fails_only_that_patient():
+    iterator = iter([1])
+    study = create_study([lambda: next(iterator), lambda: 2], {0: 1})
+    assert (study.run_round().item(), study.zeroed_counts) == (2, {"ValueError": 1})
+
+
+PACKAGE_SOURCE = """
+import torch
+
+maximum = 1.0
+
+
+def swap_maximum(value):
+    global maximum
+    previous, maximum = maximum, max(maximum, value)
+    return previous
+
+
+class CodeModel(torch.nn.Embedding):
+    def forward(self, code):
+        try:
+            return super().forward(code)
+        except IndexError:
+            return super().forward(torch.zeros_like(code))
+"""
+
+
+@pytest.fixture
+def installed_package(tmp_path, monkeypatch):
+    """The module `study_package`, as pip's --target leaves it."""
+    (tmp_path / "study_package.py").write_text(PACKAGE_SOURCE)
+    (tmp_path / "study_package-1.dist-info").mkdir()
+    (tmp_path / "study_package-1.dist-info/RECORD").write_text("study_package.py,,\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    yield
+    sys.modules.pop("study_package", None)
+
+
+@pytest.mark.parametrize("is_imported", [True, False])
+def test_state_of_an_installed_package_is_restored(installed_package, is_imported):
+    def compute_package_loss(model, value):
+        if value == 1:
+            return model(torch.ones(1))
+        import study_package
+
+        return model(torch.tensor([study_package.swap_maximum(value)]))
+
+    if is_imported:
+        importlib.import_module("study_package")
+    study = LocalStudy(nn.Linear(1, 1, bias=False), VALUES, compute_package_loss, [1], 1e6)
+    assert [study.run_round().item() for _ in range(2)] == [len(VALUES)] * 2
+
+
+def test_exception_handler_of_an_installed_package_takes_effect(installed_package):
+    model, codes = importlib.import_module("study_package").CodeModel(4, 1), list(torch.tensor([[1], [999]]))
+    assert not check_study(model, codes, lambda model, code: model(code).sum(), codes[:1]).zeroed_counts
+
+
+def test_dropout_rate_that_is_a_tensor_is_computed_alone():
+    def compute_dropout_loss(model, patient):
+        return model(functional.dropout(patient["x"], patient["rate"])).sum()
+
+    patients = [{"x": torch.ones(4), "rate": torch.tensor(rate)} for rate in (0.0, 1.0, 0.5)]
+    study = LocalStudy(nn.Linear(4, 1, bias=False), patients[:2], compute_dropout_loss, patients[2:], 100)
+    assert study.run_round().tolist() == [1] * 4
+    assert "a tensor in place of a number" in study.sequential_reason

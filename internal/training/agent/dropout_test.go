@@ -45,7 +45,7 @@ func TestShortenedTimeCannotMeasureAPatient(t *testing.T) {
 			update := testutil.Must(attempt.Join(t.Context(), listEvenPatients(3)))
 			synctest.Test(t, func(t *testing.T) {
 				var err error
-				if update.schedule, err = attempt.planSchedule(time.Now().Add(uploadWindow)); err == nil {
+				if update.schedule, err = update.planSchedule(time.Now().Add(uploadWindow)); err == nil {
 					err = update.Train(t.Context(), nil, newPatientTrainer(func(index patient.Index) {
 						if time.Sleep(time.Second); index == 0 {
 							time.Sleep(delay)

@@ -144,7 +144,7 @@ func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index,
 	}
 	// The download must not use up the training time.
 	var err error
-	if update.schedule, err = attempt.planSchedule(update.uploadDeadline); err != nil {
+	if update.schedule, err = update.planSchedule(update.uploadDeadline); err != nil {
 		return attempt.wrapError("train", err)
 	}
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {

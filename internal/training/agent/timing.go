@@ -21,6 +21,11 @@ const (
 	sendStartFraction   = 0.75
 	sendSpreadFraction  = 0.1
 
+	// The gap is also at least these times for each coordinate, and for each of its pairwise masks. They are over three times what
+	// one processor without SIMD needs, because an unfinished patient's call may keep computing beside the sealing.
+	sealTimePerCoordinate = 120 * time.Nanosecond
+	sealTimePerMask       = 2 * time.Nanosecond
+
 	// firstTrainingTime is the default at a sampling rate of 1 until the trainer has been late.
 	firstTrainingTime = 2 * time.Second
 )
@@ -117,18 +122,30 @@ func (schedule schedule) isExpired(now time.Time) bool {
 }
 
 // planSchedule starts the training time now. It must precede the trainer.
-func (attempt *Attempt) planSchedule(uploadDeadline time.Time) (schedule, error) {
+func (update *Update) planSchedule(uploadDeadline time.Time) (schedule, error) {
+	attempt := update.attempt
 	now, requestedTime := time.Now(), attempt.selectTrainingTime()
 	if attempt.timing.SendImmediately {
 		return schedule{startTime: now, deadline: uploadDeadline, requestedTime: requestedTime}, nil
 	}
-	trainingTime := min(requestedTime, scaleDuration(uploadDeadline.Sub(now), trainingEndFraction))
+	timeLeft, sealTime := uploadDeadline.Sub(now), update.computeMaxSealTime()
+	// With sealTime as the gap, this training time still lets the last upload leave at the same fraction of timeLeft.
+	timeBeforeSealing := scaleDuration(scaleDuration(timeLeft, sendStartFraction+sendSpreadFraction)-sealTime,
+		trainingEndFraction/(trainingEndFraction+sendSpreadFraction))
+	trainingTime := min(requestedTime, scaleDuration(timeLeft, trainingEndFraction), max(timeBeforeSealing, 0))
 	if minTime := attempt.computeMinTrainingTime(requestedTime); trainingTime < minTime {
 		return schedule{}, fmt.Errorf("%v is left for training after joining and downloading, expected at least %v; "+
 			"declare a shorter training time, or ask for a longer upload_timeout: %w", roundDuration(trainingTime), roundDuration(minTime), ErrTrainerTooSlow)
 	}
-	sendFraction := (sendStartFraction + sendSpreadFraction*rand.Float64()) / trainingEndFraction
-	return schedule{now, now.Add(trainingTime), now.Add(scaleDuration(trainingTime, sendFraction)), requestedTime}, nil
+	gap := max(scaleDuration(trainingTime, sendStartFraction/trainingEndFraction-1), sealTime)
+	gap += scaleDuration(trainingTime, sendSpreadFraction*rand.Float64()/trainingEndFraction)
+	return schedule{now, now.Add(trainingTime), now.Add(trainingTime + gap), requestedTime}, nil
+}
+
+// computeMaxSealTime reads only public values. A measured time would depend on the calls that run beside the measurement.
+func (update *Update) computeMaxSealTime() time.Duration {
+	timePerCoordinate := sealTimePerCoordinate + time.Duration(len(update.assignment.Neighbors))*sealTimePerMask
+	return time.Duration(update.assignment.Context.GetMaskedLength()) * timePerCoordinate
 }
 
 // computeMinTrainingTime returns the time below which the client drops out before its trainer reads a record. The aggregator sets

@@ -16,6 +16,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -29,7 +30,7 @@ func newTimedFixture(t *testing.T, samplingRate float64, timing Timing) *fixture
 
 // restartSchedule starts the training time now, for a test that has joined outside of its fake clock.
 func restartSchedule(update *Update, uploadWindow time.Duration) {
-	update.schedule = testutil.Must(update.attempt.planSchedule(time.Now().Add(uploadWindow)))
+	update.schedule = testutil.Must(update.planSchedule(time.Now().Add(uploadWindow)))
 }
 
 // newPatientTrainer returns a trainer that gives a patient the gradient 1 once compute has returned.
@@ -82,6 +83,36 @@ func TestSlowPatientDoesNotMoveTheUpload(t *testing.T) {
 					t.Errorf("the upload arrived %v before its send time", upload.sendTime.Sub(arrivalTime))
 				}
 			})
+		}
+	}
+}
+
+// A call that keeps computing past the deadline takes half of the only processor, and sealing must still end before the send time.
+func TestSendTimeLeavesTimeToSealALargeModel(t *testing.T) {
+	const parameterCount = 1 << 20
+	fixture := newSizedFixture(t, 1, parameterCount)
+	fixture.timing = Timing{TrainingTime: 100 * time.Millisecond}
+	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), 2, 4))
+	for _, neighborCount := range []int{3, 256} {
+		update.assignment.Neighbors = make([]secagg.KeyID, neighborCount)
+		// These are the slowest measured times of one processor.
+		sealTime := parameterCount * (36*time.Nanosecond + time.Duration(neighborCount)*time.Nanosecond/2)
+		plannedCount := 0
+		for uploadWindow := 10 * time.Millisecond; uploadWindow < 2*time.Second; uploadWindow += 10 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				planned, err := update.planSchedule(time.Now().Add(uploadWindow))
+				if err != nil {
+					return
+				}
+				plannedCount++
+				if gap := planned.sendTime.Sub(planned.deadline); gap < 2*sealTime || time.Until(planned.sendTime) > uploadWindow*86/100 {
+					t.Fatalf("%d neighbors, window %v: the send time is in %v and %v after the deadline, expected within 85%% of the window and at least %v",
+						neighborCount, uploadWindow, time.Until(planned.sendTime), gap, 2*sealTime)
+				}
+			})
+		}
+		if plannedCount < 100 {
+			t.Errorf("%d neighbors: %d windows have a schedule, expected every one from 1 s", neighborCount, plannedCount)
 		}
 	}
 }
@@ -185,7 +216,7 @@ func TestRunRefusesAnImpossibleTimingBeforeJoining(t *testing.T) {
 func trainAfterSetup(t *testing.T, fixture *fixture, uploadWindow, setupTime, patientTime time.Duration) (err error) {
 	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), 2, 4, 6))
 	synctest.Test(t, func(t *testing.T) {
-		if update.schedule, err = update.attempt.planSchedule(time.Now().Add(uploadWindow)); err == nil {
+		if update.schedule, err = update.planSchedule(time.Now().Add(uploadWindow)); err == nil {
 			err = update.Train(t.Context(), nil, func(ctx context.Context, _ *model.Model, update *Update) error {
 				time.Sleep(setupTime)
 				return newPatientTrainer(func(patient.Index) { time.Sleep(patientTime) })(ctx, nil, update)

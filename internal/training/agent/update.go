@@ -79,7 +79,7 @@ func newUpdate(
 		return nil, err
 	}
 	update.admitted, update.patients, update.sampled = admitted, admitted, admitted
-	if update.schedule, err = attempt.planSchedule(uploadDeadline); err == nil && attempt.getMechanism().SamplingRate < 1 {
+	if update.schedule, err = update.planSchedule(uploadDeadline); err == nil && attempt.getMechanism().SamplingRate < 1 {
 		update.sampled, err = noise.SelectPoissonSample(update.admitted, attempt.getMechanism().SamplingRate)
 	}
 	if err != nil {

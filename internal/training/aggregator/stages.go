@@ -116,6 +116,9 @@ func (runner *studyRunner) runAttempt(ctx context.Context, attempt *attempt) (*p
 	if err != nil {
 		return nil, err
 	}
+	if err := runner.probeTrustees(ctx, attempt, trustees, admission.round); err != nil {
+		return nil, err
+	}
 	if err := runner.reservePatients(ctx, attempt, admission.members); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 const (
@@ -72,6 +73,8 @@ type studyRunner struct {
 	memoryExpiry *time.Timer
 	// rosterCounts has each hospital's number of clients in the last accepted roster.
 	rosterCounts map[string]int
+	// acceptingNonces has, by trustee index, the nonce with which the trustee has accepted the study.
+	acceptingNonces map[int]secagg.Nonce
 	// prefersLocalEpoch is an input of selectEpoch.
 	prefersLocalEpoch bool
 	// committedLog belongs to the latest attempt that this runner committed.
@@ -88,12 +91,13 @@ type studyDefinition struct {
 
 func newStudyRunner(aggregator *aggregator, name string, cancel context.CancelFunc) *studyRunner {
 	return &studyRunner{
-		requestArrived: make(chan struct{}, 1),
-		aggregator:     aggregator,
-		name:           name,
-		logger:         slog.With("study", name),
-		broadcaster:    newStatusBroadcaster(),
-		cancel:         cancel,
+		requestArrived:  make(chan struct{}, 1),
+		acceptingNonces: map[int]secagg.Nonce{},
+		aggregator:      aggregator,
+		name:            name,
+		logger:          slog.With("study", name),
+		broadcaster:     newStatusBroadcaster(),
+		cancel:          cancel,
 	}
 }
 

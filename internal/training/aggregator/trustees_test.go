@@ -33,6 +33,8 @@ const (
 	faultWrongShares
 	// faultSlowNonce answers GetNonce after twice nonceGracePeriod.
 	faultSlowNonce
+	// faultStudyRefused is a trustee of a release that cannot parse the study.
+	faultStudyRefused
 )
 
 // faultyTrustee alters the answers of a real trustee.
@@ -89,6 +91,8 @@ func (trustee *faultyTrustee) PrepareRound(
 	switch {
 	case trustee.hasFault(faultPrepareUnavailable):
 		return nil, apierror.New(apierror.Unavailable, "injected by the test")
+	case trustee.hasFault(faultStudyRefused):
+		return nil, apierror.New(apierror.InvalidArgument, "format_version is 3, expected at most 2")
 	case trustee.hasFault(faultFalseShareReports):
 		return &pomonav1.PrepareRoundResponse{BadShareIndexes: []uint32{0, 1, 2, 0, 1, 2, 1 << 31}}, nil
 	case trustee.hasFault(faultWrongSignature):

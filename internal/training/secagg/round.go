@@ -242,3 +242,10 @@ func (closed *ClosedRound) BuildPrepareRequest(trusteeIndex int) *pomonav1.Prepa
 		SealedShares: closed.sealedShares[trusteeIndex],
 	}
 }
+
+// BuildProbeRequest returns a request whose roster has no real key. A trustee of any release that accepts the round's
+// study and context answers it with the missing keys, and signs nothing.
+func (round *Round) BuildProbeRequest() *pomonav1.PrepareRoundRequest {
+	closed := round.buildClosedRound(make([]bool, round.roster.GetClientCount()), 0)
+	return &pomonav1.PrepareRoundRequest{Record: closed.encodedRecord, Roster: make([]byte, len(closed.compactRoster))}
+}

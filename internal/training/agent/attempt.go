@@ -216,14 +216,24 @@ func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Up
 	return update, attempt.wrapError("join", err)
 }
 
-func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) (*Update, error) {
+func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) (update *Update, err error) {
+	stopFollowing := attempt.followStudy()
+	if update, err = attempt.requestAdmission(ctx, cohort); err != nil {
+		stopFollowing()
+		return nil, err
+	}
+	update.stopFollowing = stopFollowing
+	return update, nil
+}
+
+func (attempt *Attempt) requestAdmission(ctx context.Context, cohort []patient.Index) (*Update, error) {
 	patients, err := attempt.omitExhaustedPatients(ctx, cohort)
 	if err != nil {
 		return nil, err
 	}
 	patientList, err := patient.EncodeList(patients)
 	if err != nil {
-		return attempt.joinRoster(ctx, sortPatients(cohort))
+		return attempt.requestAdmission(ctx, sortPatients(cohort))
 	}
 	omissions, err := attempt.describeOmissions(cohort, patients)
 	if err != nil {

@@ -77,6 +77,9 @@ type leaseHolder struct {
 type announcement struct {
 	*pomonav1.AttemptAnnouncement
 	holder *leaseHolder
+	// lifetime ends with holder's tenure, or once a later attempt is announced.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// relay delivered the announcement, and is nil if the aggregator did.
 	relay *relaySession
 	// sums maps an UploadReceipt's sum_id to the *flight.Flight[[]uint32] of its accepted clients.
@@ -131,7 +134,7 @@ func (feed *feed) getLatest() *announcement {
 	return feed.latest
 }
 
-// addPendingCalls counts the calls to the lease holder. While some have been pending for
+// addPendingCalls counts the calls to the lease holder, and the updates that will make one. While some have been pending for
 // leaseWatchDelay, one goroutine follows the lease for all of them.
 func (feed *feed) addPendingCalls(delta int) {
 	feed.mutex.Lock()
@@ -310,6 +313,10 @@ func (feed *feed) addAnnouncement(message *pomonav1.AttemptAnnouncement, holder 
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
 	if feed.latest == nil || roundwire.CompareAttempts(id, feed.latest.GetAttempt()) > 0 {
+		if feed.latest != nil {
+			feed.latest.endLifetime()
+		}
+		added.lifetime, added.endLifetime = context.WithCancel(holder.tenure)
 		feed.latest = added
 	}
 	return nil

@@ -70,6 +70,7 @@ type fixture struct {
 	record                                      atomic.Pointer[pomonav1.Study]
 	isLeaseLost                                 atomic.Bool
 	lookupCount, downloadCount, keyRequestCount atomic.Int32
+	laterAnnouncement                           atomic.Pointer[pomonav1.AttemptAnnouncement]
 	joinedKeys                                  sync.Map
 	lastJoin                                    atomic.Pointer[pomonav1.JoinRequest]
 }
@@ -225,6 +226,9 @@ func (fixture *fixture) AwaitAttempt(ctx context.Context, request *pomonav1.Awai
 		return &pomonav1.AwaitAttemptResponse{Announcement: fixture.announcement, StudyState: pomonav1.StudyState_STUDY_STATE_RUNNING}, nil
 	}
 	for !fixture.isLeaseLost.Load() {
+		if later := fixture.laterAnnouncement.Swap(nil); later != nil {
+			return &pomonav1.AwaitAttemptResponse{Announcement: later, StudyState: pomonav1.StudyState_STUDY_STATE_RUNNING}, nil
+		}
 		if err := transport.Sleep(ctx, 10*time.Millisecond); err != nil {
 			return nil, err
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/kernel"
-	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/privacy/noise"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -106,7 +105,11 @@ func (update *Update) waitForDeadline(ctx context.Context) error {
 	if update.schedule.sendTime.IsZero() {
 		return nil
 	}
-	return transport.Sleep(ctx, time.Until(update.schedule.deadline))
+	err := update.attempt.sleepUntil(ctx, update.schedule.deadline)
+	if errors.Is(err, ErrAttemptEnded) {
+		update.discardUnsealed()
+	}
+	return err
 }
 
 // maskSum overwrites vector with the rounded, masked, noised encoding of the accumulator.

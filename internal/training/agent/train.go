@@ -44,6 +44,8 @@ func (update *Update) Train(ctx context.Context, model *model.Model, trainer Tra
 
 func (update *Update) runTrainer(ctx context.Context, model *model.Model, trainer Trainer) error {
 	update.hasTrainer.Store(true)
+	ctx, release := update.attempt.bindLifetime(ctx)
+	defer release()
 	trainerCtx, cancel := context.WithDeadline(ctx, update.schedule.deadline)
 	defer cancel()
 	result := make(chan error, 1)
@@ -53,7 +55,7 @@ func (update *Update) runTrainer(ctx context.Context, model *model.Model, traine
 	case trainerErr = <-result:
 	case <-trainerCtx.Done():
 	}
-	if err := ctx.Err(); err != nil {
+	if err := context.Cause(ctx); err != nil {
 		update.discardUnsealed()
 		return update.attempt.wrapError("train", err)
 	}

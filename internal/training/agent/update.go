@@ -34,6 +34,8 @@ type Update struct {
 	assignment     *secagg.Assignment
 	hold           account.Hold
 	uploadDeadline time.Time
+	// stopFollowing is the result of followStudy.
+	stopFollowing func()
 	// bitWidth is the aggregator's choice. It needs no verification, because no width reveals more than a whole upload.
 	bitWidth int
 	// schedule does not change once a trainer or the caller has the update.
@@ -75,6 +77,7 @@ func newUpdate(
 		return nil, err
 	}
 	update := &Update{attempt: attempt, session: session, assignment: assignment, bitWidth: bitWidth, uploadDeadline: uploadDeadline}
+	update.stopFollowing = func() {}
 	if update.hold, err = attempt.holdAllowance(assignment, admitted); err != nil {
 		return nil, err
 	}
@@ -99,6 +102,7 @@ func (update *Update) discardUnsealed() {
 	if update == nil {
 		return
 	}
+	update.stopFollowing()
 	update.mutex.Lock()
 	isUnsealed := update.stage < stageSealed
 	if isUnsealed {

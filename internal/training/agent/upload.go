@@ -12,7 +12,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/flight"
-	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -25,6 +24,8 @@ type Upload struct {
 	attempt  *Attempt
 	header   *pomonav1.UploadHeader
 	sendTime time.Time
+	// stopFollowing is the update's.
+	stopFollowing func()
 	// mayBeInSum is set by a request that sent its whole body and got no error response.
 	mayBeInSum atomic.Bool
 
@@ -39,6 +40,8 @@ func newUpload(update *Update, vector secagg.Vector, sealedShares []byte) *Uploa
 		header:   &pomonav1.UploadHeader{Attempt: update.attempt.GetID(), Contributors: []*pomonav1.Contributor{contributor}},
 		sendTime: update.schedule.sendTime,
 		vector:   vector,
+
+		stopFollowing: update.stopFollowing,
 	}
 }
 
@@ -70,10 +73,9 @@ func (upload *Upload) markUnconfirmed(err error) error {
 // Submit is the first half of Send. It returns a receipt if a relay has taken the vector, and
 // neither a receipt nor an error if the vector is in the aggregator's sum.
 func (upload *Upload) Submit(ctx context.Context) (*Receipt, error) {
-	if delay := time.Until(upload.sendTime); delay > 0 {
-		if err := transport.Sleep(ctx, delay); err != nil {
-			return nil, err
-		}
+	defer upload.stopFollowing()
+	if err := upload.attempt.sleepUntil(ctx, upload.sendTime); err != nil {
+		return nil, err
 	}
 	return upload.sendVector(ctx, upload.attempt)
 }
@@ -156,6 +158,7 @@ func checkAccepted(acceptedIndexes []uint32, clientIndex uint32) error {
 
 // Close waits for the calls of Send in progress, and recycles the vector.
 func (upload *Upload) Close() {
+	upload.stopFollowing()
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
 	if upload.vector.Bytes != nil {

@@ -120,8 +120,8 @@ func (participant *participant) runAttempts(ctx context.Context) error {
 			var isComplete bool
 			isComplete, err = participant.contributeUpdate(ctx, attempt)
 			// The time of the next request can depend on a secret sample, or on an unfinished patient whom the upload has hidden.
-			// The next join must not show either.
-			needsRequest = !attempt.IsSampleVisible() && (isComplete || err != nil)
+			// The next join must not show either, nor how far the program was when the attempt ended.
+			needsRequest = !attempt.IsSampleVisible() && (isComplete || err != nil) && !errors.Is(err, agent.ErrAttemptEnded)
 		}
 		switch {
 		case err == nil:

@@ -9,7 +9,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 )
 
-// This file refuses the rows in which a quote, or a missing or surplus delimiter, may hide a token or move a prior spend.
+// This file refuses the rows in which a quote, or a missing or surplus delimiter, may hide a token, or move a prior spend or a person.
 
 var (
 	// tokenLikePattern finds a token of either encoding within other text.
@@ -29,8 +29,8 @@ func containsToken(text string, encoding identity.TokenEncoding) bool {
 func isNumber(field string) bool { return numberPattern.MatchString(unwrapCell(field)) }
 
 // joinQuotedCells returns the cells of row. A delimiter between unescaped inner quotes, as in `"said "no, never" today"`,
-// splits a cell. Its parts are joined if the row has surplus cells, only that join removes them all, and it hides no token
-// or prior spend.
+// splits a cell. Its parts are joined if the row has surplus cells, only that join removes them all, and it hides no token,
+// prior spend or person.
 func (header *header) joinQuotedCells(row rawRow, encoding identity.TokenEncoding) []string {
 	fields, surplusCount := row.fields, len(row.fields)-len(header.names)
 	if surplusCount <= 0 || len(row.lines) > 1 || isBlankRow(fields[len(header.names):]) {
@@ -49,7 +49,8 @@ func (header *header) joinQuotedCells(row rawRow, encoding identity.TokenEncodin
 		}
 		if joined != nil || containsToken(cell, encoding) ||
 			skipsValue(header.tokenIndex, func(field string) bool { return containsToken(field, encoding) }) ||
-			skipsValue(header.priorSpendIndex, func(field string) bool { return isNumber(field) || unwrapCell(field) == "" }) {
+			skipsValue(header.priorSpendIndex, func(field string) bool { return isNumber(field) || unwrapCell(field) == "" }) ||
+			skipsValue(header.personIndex, func(field string) bool { return unwrapCell(field) != "" }) {
 			return fields
 		}
 		joined = slices.Concat(fields[:start], []string{cell[1 : len(cell)-1]}, fields[end:])
@@ -197,6 +198,24 @@ func (header *header) checkPriorSpendPosition(row rawRow, capacityUnits uint64) 
 		slices.ContainsFunc(precedingFields, header.containsDelimiter) {
 		return fmt.Errorf("row has %d columns, expected %d, so its %s is ambiguous: write every cell, also an empty one",
 			len(fields), len(header.names), PriorSpendColumn)
+	}
+	return nil
+}
+
+// checkPersonPosition is checkPriorSpendPosition for the person's cell. Any text can be a person, so each cell to which the
+// row's surplus or missing cells could have moved it must be blank.
+func (header *header) checkPersonPosition(row rawRow) error {
+	fields, index := row.fields, header.personIndex
+	if index < header.tokenIndex {
+		return nil
+	}
+	if surplusCount := len(fields) - header.fieldCount; surplusCount > 0 && !isBlankRow(fields[index+1:index+1+surplusCount]) {
+		return header.newSurplusError(row)
+	}
+	missingCount := len(header.names) - len(fields)
+	if missingCount > 0 && !isBlankRow(fields[max(header.tokenIndex+1, index-missingCount):min(index, len(fields))]) {
+		return fmt.Errorf("row has %d columns, expected %d, so its person is ambiguous: write every cell, also an empty one",
+			len(fields), len(header.names))
 	}
 	return nil
 }

@@ -177,6 +177,9 @@ func (header *header) parseRow(raw rawRow, options Options) (row Row, err error)
 		return Row{}, err
 	}
 	if header.personIndex >= 0 {
+		if err := header.checkPersonPosition(raw); err != nil {
+			return Row{}, err
+		}
 		row.person = unwrapCell(getField(raw.fields, header.personIndex))
 	}
 	if row.HasPriorSpend = header.priorSpendIndex >= 0; row.HasPriorSpend {

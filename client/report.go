@@ -59,7 +59,8 @@ func (ledger *Ledger) FetchStudyReport(ctx context.Context, name string, delta f
 func (report *StudyReport) listAssumptions(charged studyplan.Rounds) []string {
 	assumptions := []string{"Two runs are neighbors if one patient contributes all of their records to one, and zero to the other. " +
 		"Both have the same cohort: the operator sees who is in it, under pseudonyms. " +
-		"A person with two tokens that the operator has not merged counts as two patients."}
+		"A person with two tokens that the operator had not merged before the study's first round counts as two patients, " +
+		"and has up to four times the Rényi cost."}
 	for _, rounds := range charged {
 		assumptions = append(assumptions, fmt.Sprintf(
 			"%d rounds each released a sum of vectors that were clipped for each patient, with noise_multiplier %v and Poisson sampling at rate %v.",

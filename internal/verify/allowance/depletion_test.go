@@ -66,7 +66,8 @@ func TestDepletedCohortPausesUncharged(t *testing.T) {
 	testutil.Must(consortium.runCommand("researcher", "study", "resume", "heart", "--max-denied-fraction", "0.25"))
 	checkOutput(t, testutil.Must(consortium.runCommand("researcher", "study", "watch", "heart")), "released version 3")
 	checkOutput(t, testutil.Must(consortium.runCommand("researcher", "study", "report", "heart")),
-		"Rounds: 3 of 3", "Denied: 20% to 25% of the cohort", "3 rounds each released", `"model_sha256"`)
+		"Rounds: 3 of 3", "Denied: 20% to 25% of the cohort", "3 rounds each released", `"model_sha256"`,
+		"had not merged before the study's first round")
 
 	testutil.RequireNoError(t, consortium.LedgerNodes[1].Start())
 	testutil.WaitUntil(t, "the grant has returned", func() bool {

@@ -162,7 +162,7 @@ func (load *lossLoad) submitLossStudy(ctx context.Context, name string) (client.
 	}
 	spec := newStudySpec(name, Study{NoiseMultiplier: 3, SamplingRate: 1, MaxAllowanceShare: 1, LearningRate: 0.01})
 	spec.ClientCount, spec.MaxDropout = hospitalCount, proto.Float64(0)
-	return load.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds())
+	return load.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds(), client.MaxDeniedFraction(1))
 }
 
 func (load *lossLoad) trainStudy(ctx context.Context, index int, approval client.Approval, patients []uint32) {

@@ -90,7 +90,7 @@ func (run *run) createStudies(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if run.approvals[name], err = run.operator.SubmitStudy(ctx, spec, model, options...); err != nil {
+		if run.approvals[name], err = run.operator.SubmitStudy(ctx, spec, model, append(options, client.MaxDeniedFraction(1))...); err != nil {
 			return fmt.Errorf("creating study %s: %w", name, err)
 		}
 	}

@@ -38,4 +38,4 @@ patients' policies was late, and they named nobody. A join therefore also counts
 
 An agent of version 3 reports neither, so its exhausted patients stay invisible until it is upgraded, and the fraction is shown as a lower
 bound (`bugs/projects-denied-fraction-of-old-agents.md`). A charge that is committed and not yet
-settled counts as a hold, so the fraction can lag by one round.
+settled counts as a hold, so the fraction could lag by one round, until [held patients counted too](bugs/depleted-round-is-charged.md).

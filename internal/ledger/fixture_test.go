@@ -119,7 +119,7 @@ func encodeWeights(parameterCount int, firstWeight float32) []byte {
 func newStudyRequest(name string, parameterCount int) *pomonav1.CreateStudyRequest {
 	weights := encodeWeights(parameterCount, 0)
 	hash := sha256.Sum256(weights)
-	return &pomonav1.CreateStudyRequest{InitialWeights: weights, Spec: &pomonav1.StudySpec{
+	return &pomonav1.CreateStudyRequest{InitialWeights: weights, MaxDeniedFraction: 1, Spec: &pomonav1.StudySpec{
 		MaxAllowanceShare:    1,
 		Name:                 name,
 		Tensors:              []*pomonav1.TensorSpec{{Name: "weights", Shape: []uint64{uint64(parameterCount)}}},

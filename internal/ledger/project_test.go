@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
@@ -157,8 +158,33 @@ func TestFloorKeepsAllowanceForStudies(t *testing.T) {
 	checkEqual(t, "admitted", f.reserveAttempt(f.openAttempt("study", 1), f.indexes[0]).AdmittedPatientSet, encodeIndexes(f.indexes[0]))
 }
 
+// A hold may be a charge that has not settled, and the study has the default limit.
+func TestHeldCohortAbortsTheAttemptWithoutAPause(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, projectTopology)
+	request := newStudyRequest("study", 4)
+	request.MaxDeniedFraction = 0
+	defer f.startStudy(request)()
+	defer f.Clock.PauseTime()()
+	for number := range 3 {
+		testutil.Must(f.hospital.ReserveBudget(f.ctx, newReserveRequest(fmt.Sprint("held-", number), selectTokens(f.tokens[100:]...))))
+	}
+	_, err := f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{
+		Attempt: f.openAttempt("study", 1), PatientSet: encodeIndexes(f.indexes[:125]...),
+	})
+	checkError(t, err, apierror.Stale, decision.HeldReason)
+	if study := f.getStudy("study"); study.State != pomonav1.StudyState_STUDY_STATE_RUNNING || study.DeniedPercent != 20 || len(study.SpentUnits) > 0 {
+		t.Errorf("study is {%v}, expected it to run, uncharged, with denied_percent 20", study)
+	}
+
+	attempt := f.openAttempt("study", 2)
+	f.reserveAttempt(attempt, f.indexes[:110]...)
+	testutil.Must(f.aggregator.CommitAttempt(f.ctx, newCommitRequest(attempt, 4)))
+	checkEqual(t, "peak_denied_percent", f.getStudy("study").PeakDeniedPercent, 10)
+}
+
 // Whatever the exact count within a step, a researcher reads the same.
-func TestDeniedPercentCountsOnlyExhaustedPatients(t *testing.T) {
+func TestDeniedPercentCountsOnlyPatientsWithoutAllowance(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, projectTopology)
 	request := newStudyRequest("study", 4)
@@ -166,10 +192,7 @@ func TestDeniedPercentCountsOnlyExhaustedPatients(t *testing.T) {
 	checkError(t, getError(f.researcher.CreateStudy(f.ctx, request)), apierror.InvalidArgument, "multiple of 0.05")
 	request.MaxDeniedFraction = 0.1
 	defer f.startStudy(request)()
-	// Holds deny the last half, and ten patients have withdrawn.
-	for number := range 3 {
-		testutil.Must(f.hospital.ReserveBudget(f.ctx, newReserveRequest(fmt.Sprint("held-", number), selectTokens(f.tokens[100:]...))))
-	}
+	// Ten patients have withdrawn.
 	testutil.Must(f.hospital.WithdrawPatients(f.ctx, &pomonav1.WithdrawPatientsRequest{Tokens: patient.JoinTokens(f.tokens[90:100])}))
 
 	const depleted = "10% to 15% of the cohort has too little allowance left, and max_denied_fraction is 0.1"

@@ -866,8 +866,8 @@ type Study struct {
 	// researchers, as failure_reason is.
 	DeniedPercent     uint32 `protobuf:"varint,93,opt,name=denied_percent,json=deniedPercent,proto3" json:"denied_percent,omitempty"`
 	PeakDeniedPercent uint32 `protobuf:"varint,94,opt,name=peak_denied_percent,json=peakDeniedPercent,proto3" json:"peak_denied_percent,omitempty"`
-	// An attempt with a higher denied_percent aborts uncharged, and pauses the
-	// study. Zero means no limit.
+	// An attempt with a higher denied_percent aborts uncharged. The study then pauses,
+	// unless enough of those patients are only held. Zero means no limit.
 	MaxDeniedPercent uint32 `protobuf:"varint,95,opt,name=max_denied_percent,json=maxDeniedPercent,proto3" json:"max_denied_percent,omitempty"`
 	// Why the latest attempt ended uncharged, unless a round has been charged since.
 	FailureReason string `protobuf:"bytes,96,opt,name=failure_reason,json=failureReason,proto3" json:"failure_reason,omitempty"`
@@ -1302,7 +1302,7 @@ type CreateStudyRequest struct {
 	// personal one of a caller who owns none. The call fails with
 	// ERROR_REASON_INVALID_ARGUMENT if the project has too little left.
 	Project string `protobuf:"bytes,90,opt,name=project,proto3" json:"project,omitempty"`
-	// A multiple of 0.05, or zero for no limit: see max_denied_percent in Study. Like
+	// A multiple of 0.05, or zero for 0.1: see max_denied_percent in Study. Like
 	// project, it is outside the hash, and needs cluster version 4.
 	MaxDeniedFraction float64 `protobuf:"fixed64,91,opt,name=max_denied_fraction,json=maxDeniedFraction,proto3" json:"max_denied_fraction,omitempty"`
 	// Optional: the start of initial_weights, from StageInitialWeights.

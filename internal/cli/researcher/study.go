@@ -1,7 +1,6 @@
 package researcher
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -201,9 +200,7 @@ func createStudy(ctx context.Context, session *common.Session, file *studyfile.F
 	}
 	if hasProjects, err := hasProjects(session, ctx); err != nil {
 		return nil, err
-	} else if hasProjects {
-		request.MaxDeniedFraction = cmp.Or(request.MaxDeniedFraction, studyfile.DefaultMaxDeniedFraction)
-	} else if file.Tuning != nil {
+	} else if !hasProjects && file.Tuning != nil {
 		// A node of version 3 would ignore the field.
 		return nil, errors.New("[tuning] needs cluster version 5: the operator must upgrade every ledger node")
 	}

@@ -98,6 +98,7 @@ func sumExhaustion(calls []router.Call, cohort *Cohort) *statev1.Exhaustion {
 		if shard := call.GroupID.GetIndex(); call.Err == nil {
 			hasAnswered[shard] = true
 			exhaustion.ExhaustedCount += getShardResult(call).ExhaustedCount
+			exhaustion.HeldCount += getShardResult(call).HeldCount
 			exhaustion.NamedCount += cohort.PatientsByShard[shard].CountMembers()
 		}
 	}

@@ -138,6 +138,9 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 	if err != nil && apierror.GetReason(err) != apierror.NotFound {
 		return nil, err
 	}
+	if existing == nil && service.members.Placements.GetClusterVersion() >= clusterversion.Fourth {
+		create.MaxDeniedPercent = cmp.Or(create.MaxDeniedPercent, studyspec.DefaultMaxDeniedPercent)
+	}
 	policies, err := service.setCeilingShares(ctx, spec, create, existing == nil)
 	if err != nil {
 		return nil, err

@@ -10,8 +10,6 @@ import (
 const (
 	DefaultMaxCohortSize = 100_000
 	DefaultLearningRate  = 0.1
-	// DefaultMaxDeniedFraction applies once the cluster has version 4.
-	DefaultMaxDeniedFraction = 0.1
 )
 
 const (

@@ -59,7 +59,10 @@ func (spec *Spec) ComputeGrantUnits(policies []*pomonav1.Policy, created *pomona
 // the rounded percentage, and the abort is decided from that, so an abort reveals no more than the percentage does.
 const DeniedPercentStep = 5
 
-// ConvertDeniedFraction returns a max_denied_fraction as a percentage. Zero, which is no limit, is valid.
+// DefaultMaxDeniedPercent is the limit of a new study that states no max_denied_fraction.
+const DefaultMaxDeniedPercent = 10
+
+// ConvertDeniedFraction returns a max_denied_fraction as a percentage. Zero, which states none, is valid.
 func ConvertDeniedFraction(fraction float64) (uint32, error) {
 	const tolerance = 1e-9
 	stepCount := math.Round(fraction * 100 / DeniedPercentStep)

@@ -141,7 +141,7 @@ func TestAllowanceAndReconciliationOnCluster(t *testing.T) {
 			MaxCohortSize: 1200, ClientCount: hospitalCount, RetainedVersionCount: 10,
 			JoinTimeout: durationpb.New(20 * time.Second), UploadTimeout: durationpb.New(30 * time.Second),
 			Optimizer: &pomonav1.OptimizerSpec{LearningRate: 1, Divisor: 100},
-		}, testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{4}}}))))
+		}, testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{4}}})), client.MaxDeniedFraction(1)))
 		var group errgroup.Group
 		for number, hospital := range hospitals {
 			group.Go(func() error {

@@ -176,7 +176,7 @@ func (cluster *testCluster) createStudyOfTensors(
 		modify(spec)
 	}
 	created := requireValue(cmp.Or(cluster.owner, cluster.admin).CreateStudy(t.Context(),
-		&pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true}))(t)
+		&pomonav1.CreateStudyRequest{Spec: spec, InitialWeights: file, AllowNoisyRounds: true, MaxDeniedFraction: 1}))(t)
 	study := &testStudy{t: t, cluster: cluster, spec: requireValue(studyspec.Parse(created.GetStudy().GetSpec()))(t)}
 	for index, hospitalIndex := range hospitalIndexes {
 		client := newTestClient(study, hospitalIndex, index)

@@ -47,7 +47,7 @@ func (load *grantLoad) submitStudy(ctx context.Context, researcher *client.Ledge
 	random, timeout := rand.New(rand.NewPCG(seed, 0)), 20*time.Millisecond
 	for callCount := 1; ; callCount++ {
 		callCtx, cancel := context.WithTimeout(ctx, time.Duration(random.Int64N(int64(timeout)))+time.Millisecond)
-		approval, err := researcher.SubmitStudy(callCtx, spec, initialModel, client.AllowNoisyRounds())
+		approval, err := researcher.SubmitStudy(callCtx, spec, initialModel, client.AllowNoisyRounds(), client.MaxDeniedFraction(1))
 		hasTimedOut := callCtx.Err() != nil
 		if cancel(); err == nil || !hasTimedOut && !client.IsRetryable(err) {
 			return approval, err

@@ -56,7 +56,7 @@ func (load *load) createStudy(ctx context.Context, random *rand.Rand, period tim
 	model := testutil.Must(client.NewModel([]client.Tensor{{Name: "weight", Shape: []int{parameterCount}}}))
 	var approval client.Approval
 	return created, load.repeatCall(ctx, "studies", func(ctx context.Context) (err error) {
-		approval, err = load.site.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds())
+		approval, err = load.site.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds(), client.MaxDeniedFraction(1))
 		return err
 	}, func() { created.approval, created.isCreated = approval, true })
 }

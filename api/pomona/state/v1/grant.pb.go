@@ -484,7 +484,9 @@ func (x *GrantResult) GetIsStudyLost() bool {
 type Exhaustion struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ExhaustedCount uint64                 `protobuf:"varint,1,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
-	NamedCount     uint64                 `protobuf:"varint,2,opt,name=named_count,json=namedCount,proto3" json:"named_count,omitempty"`
+	// From version 5: the other denied patients, whose allowance is held.
+	HeldCount  uint64 `protobuf:"varint,4,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	NamedCount uint64 `protobuf:"varint,2,opt,name=named_count,json=namedCount,proto3" json:"named_count,omitempty"`
 	// The counts include every patient whom an agent has left out.
 	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -524,6 +526,13 @@ func (*Exhaustion) Descriptor() ([]byte, []int) {
 func (x *Exhaustion) GetExhaustedCount() uint64 {
 	if x != nil {
 		return x.ExhaustedCount
+	}
+	return 0
+}
+
+func (x *Exhaustion) GetHeldCount() uint64 {
+	if x != nil {
+		return x.HeldCount
 	}
 	return 0
 }
@@ -576,10 +585,12 @@ const file_pomona_state_v1_grant_proto_rawDesc = "" +
 	"\vGrantResult\x12=\n" +
 	"\fopen_studies\x18\x01 \x03(\v2\x1a.pomona.state.v1.OpenStudyR\vopenStudies\x12#\n" +
 	"\rchange_number\x18\x02 \x01(\x04R\fchangeNumber\x12\"\n" +
-	"\ris_study_lost\x18\x03 \x01(\bR\visStudyLost\"w\n" +
+	"\ris_study_lost\x18\x03 \x01(\bR\visStudyLost\"\x96\x01\n" +
 	"\n" +
 	"Exhaustion\x12'\n" +
-	"\x0fexhausted_count\x18\x01 \x01(\x04R\x0eexhaustedCount\x12\x1f\n" +
+	"\x0fexhausted_count\x18\x01 \x01(\x04R\x0eexhaustedCount\x12\x1d\n" +
+	"\n" +
+	"held_count\x18\x04 \x01(\x04R\theldCount\x12\x1f\n" +
 	"\vnamed_count\x18\x02 \x01(\x04R\n" +
 	"namedCount\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +

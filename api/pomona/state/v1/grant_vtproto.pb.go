@@ -484,6 +484,11 @@ func (m *Exhaustion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -675,6 +680,9 @@ func (m *Exhaustion) SizeVT() (n int) {
 	}
 	if m.IsComplete {
 		n += 2
+	}
+	if m.HeldCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1709,6 +1717,25 @@ func (m *Exhaustion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldCount", wireType)
+			}
+			m.HeldCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

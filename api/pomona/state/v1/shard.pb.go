@@ -647,6 +647,8 @@ type ShardResult struct {
 	// For a Reserve with counts_exhausted: the patients whom it would also have denied
 	// without any other hold. Withdrawn patients do not count.
 	ExhaustedCount uint64 `protobuf:"varint,90,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
+	// From version 5: the other patients whom it has denied for lack of allowance.
+	HeldCount uint64 `protobuf:"varint,91,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
 	// For ReserveBatch, in order of position. Every other transaction holds all of
 	// its patients.
 	BatchExceptions []*BatchException `protobuf:"bytes,60,rep,name=batch_exceptions,json=batchExceptions,proto3" json:"batch_exceptions,omitempty"`
@@ -848,6 +850,13 @@ func (x *ShardResult) GetMigrationProgress() *MigrationProgress {
 func (x *ShardResult) GetExhaustedCount() uint64 {
 	if x != nil {
 		return x.ExhaustedCount
+	}
+	return 0
+}
+
+func (x *ShardResult) GetHeldCount() uint64 {
+	if x != nil {
+		return x.HeldCount
 	}
 	return 0
 }
@@ -1307,6 +1316,7 @@ type Reserve struct {
 	CountsExhausted bool `protobuf:"varint,91,opt,name=counts_exhausted,json=countsExhausted,proto3" json:"counts_exhausted,omitempty"`
 	// Only in a stored hold, so that a repeated command gets the same result.
 	ExhaustedCount uint64 `protobuf:"varint,92,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
+	HeldCount      uint64 `protobuf:"varint,93,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1421,6 +1431,13 @@ func (x *Reserve) GetCountsExhausted() bool {
 func (x *Reserve) GetExhaustedCount() uint64 {
 	if x != nil {
 		return x.ExhaustedCount
+	}
+	return 0
+}
+
+func (x *Reserve) GetHeldCount() uint64 {
+	if x != nil {
+		return x.HeldCount
 	}
 	return 0
 }
@@ -4261,7 +4278,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fget_prior_spend\x182 \x01(\v2\x1d.pomona.state.v1.ShardPatientH\x00R\rgetPriorSpend\x12b\n" +
 	"\x18list_prior_spend_reviews\x183 \x01(\v2'.pomona.v1.ListPriorSpendReviewsRequestH\x00R\x15listPriorSpendReviews\x12]\n" +
 	"\x16get_migration_progress\x184 \x01(\v2%.pomona.state.v1.GetMigrationProgressH\x00R\x14getMigrationProgressB\v\n" +
-	"\toperation\"\xe6\v\n" +
+	"\toperation\"\x85\f\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -4294,7 +4311,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"priorSpend\x12X\n" +
 	"\x13prior_spend_reviews\x188 \x01(\v2(.pomona.v1.ListPriorSpendReviewsResponseR\x11priorSpendReviews\x12Q\n" +
 	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\x12'\n" +
-	"\x0fexhausted_count\x18Z \x01(\x04R\x0eexhaustedCount\x12J\n" +
+	"\x0fexhausted_count\x18Z \x01(\x04R\x0eexhaustedCount\x12\x1d\n" +
+	"\n" +
+	"held_count\x18[ \x01(\x04R\theldCount\x12J\n" +
 	"\x10batch_exceptions\x18< \x03(\v2\x1f.pomona.state.v1.BatchExceptionR\x0fbatchExceptions\"\xe7\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
@@ -4328,7 +4347,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0e_patient_index\"K\n" +
 	"\x06HoldID\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbe\x03\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdd\x03\n" +
 	"\aReserve\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.pomona.state.v1.HoldIDR\x02id\x12\x1d\n" +
 	"\n" +
@@ -4345,7 +4364,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\vfloor_units\x18Z \x03(\x04R\n" +
 	"floorUnits\x12)\n" +
 	"\x10counts_exhausted\x18[ \x01(\bR\x0fcountsExhausted\x12'\n" +
-	"\x0fexhausted_count\x18\\ \x01(\x04R\x0eexhaustedCount\"\x85\x02\n" +
+	"\x0fexhausted_count\x18\\ \x01(\x04R\x0eexhaustedCount\x12\x1d\n" +
+	"\n" +
+	"held_count\x18] \x01(\x04R\theldCount\"\x85\x02\n" +
 	"\fReserveBatch\x12.\n" +
 	"\x05terms\x18\x01 \x01(\v2\x18.pomona.state.v1.ReserveR\x05terms\x12'\n" +
 	"\x0fdecision_groups\x18\x02 \x03(\rR\x0edecisionGroups\x12\x1c\n" +

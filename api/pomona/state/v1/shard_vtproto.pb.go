@@ -845,6 +845,13 @@ func (m *ShardResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ExhaustedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExhaustedCount))
 		i--
@@ -1714,6 +1721,13 @@ func (m *Reserve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.ExhaustedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExhaustedCount))
@@ -5154,6 +5168,9 @@ func (m *ShardResult) SizeVT() (n int) {
 	if m.ExhaustedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExhaustedCount))
 	}
+	if m.HeldCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5370,6 +5387,9 @@ func (m *Reserve) SizeVT() (n int) {
 	}
 	if m.ExhaustedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExhaustedCount))
+	}
+	if m.HeldCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8738,6 +8758,25 @@ func (m *ShardResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldCount", wireType)
+			}
+			m.HeldCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10289,6 +10328,25 @@ func (m *Reserve) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExhaustedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldCount", wireType)
+			}
+			m.HeldCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -96,6 +96,9 @@ func (shard *Shard) addHold(command *statev1.Reserve) (*hold, *statev1.ShardResu
 	denied := shard.debitHold(added)
 	if command.FloorUnits = nil; command.CountsExhausted {
 		command.ExhaustedCount = shard.countExhausted(denied, named.CountMembers(), command.CostUnits)
+		if shard.hasFifthVersion() {
+			command.HeldCount = uint64(len(denied)) - command.ExhaustedCount
+		}
 	}
 	// The hold's set shares memory with its record, and never with buffer.
 	if command.StoresDelta || len(excluded)+len(denied) > 0 {

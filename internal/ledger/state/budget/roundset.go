@@ -119,7 +119,7 @@ func encodeHold(held *hold) []byte {
 	if len(record.PatientSetDelta) > 0 {
 		record = &statev1.Reserve{
 			Id: record.Id, CostUnits: record.CostUnits, Study: record.Study, TransactionDigest: record.TransactionDigest,
-			StoresDelta: true, PatientSetDelta: record.PatientSetDelta, ExhaustedCount: record.ExhaustedCount,
+			StoresDelta: true, PatientSetDelta: record.PatientSetDelta, ExhaustedCount: record.ExhaustedCount, HeldCount: record.HeldCount,
 		}
 	}
 	return statestore.Marshal(record)
@@ -153,6 +153,7 @@ func (shard *Shard) getHold(id *statev1.HoldID) *statev1.ShardResult {
 
 func (held *hold) describeAdmitted() *statev1.ShardResult {
 	return &statev1.ShardResult{
-		AdmittedPatientSet: held.record.PatientSet, AdmittedSha256: held.admittedSHA256, ExhaustedCount: held.record.ExhaustedCount,
+		AdmittedPatientSet: held.record.PatientSet, AdmittedSha256: held.admittedSHA256,
+		ExhaustedCount: held.record.ExhaustedCount, HeldCount: held.record.HeldCount,
 	}
 }

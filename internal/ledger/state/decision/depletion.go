@@ -13,9 +13,9 @@ import (
 )
 
 // computeDeniedPercent rounds up. The first step includes zero, which would otherwise be an exact count.
-func computeDeniedPercent(exhaustion *statev1.Exhaustion) uint32 {
-	high, low := bits.Mul64(min(exhaustion.ExhaustedCount, exhaustion.NamedCount), 100/studyspec.DeniedPercentStep)
-	stepCount, remainder := bits.Div64(high, low, max(exhaustion.NamedCount, 1))
+func computeDeniedPercent(deniedCount, namedCount uint64) uint32 {
+	high, low := bits.Mul64(min(deniedCount, namedCount), 100/studyspec.DeniedPercentStep)
+	stepCount, remainder := bits.Div64(high, low, max(namedCount, 1))
 	return studyspec.DeniedPercentStep * uint32(max(1, stepCount+min(remainder, 1)))
 }
 
@@ -30,13 +30,19 @@ func (group *Group) pauseIfDepleted(transaction *statev1.TransactionRecord, exha
 	if exhaustion == nil || study == nil {
 		return false
 	}
-	study.DeniedPercent, study.IsDeniedPercentComplete = computeDeniedPercent(exhaustion), exhaustion.IsComplete
+	deniedCount := exhaustion.ExhaustedCount + exhaustion.HeldCount
+	study.DeniedPercent, study.IsDeniedPercentComplete = computeDeniedPercent(deniedCount, exhaustion.NamedCount), exhaustion.IsComplete
 	group.saveStudy(study)
 	maxPercent := getMaxDeniedPercent(study)
 	if maxPercent == 0 || study.DeniedPercent <= maxPercent {
 		return false
 	}
-	transaction.Outcome.Detail = fmt.Sprintf("%d of %d patients", exhaustion.ExhaustedCount, exhaustion.NamedCount)
+	transaction.Outcome.Detail = fmt.Sprintf("%d of %d patients", deniedCount, exhaustion.NamedCount)
+	if computeDeniedPercent(exhaustion.ExhaustedCount, exhaustion.NamedCount) <= maxPercent {
+		// A hold may be released, or be a charge that has not settled. The retry finds out which.
+		group.endWithoutCharge(transaction, stateAborted, HeldReason)
+		return true
+	}
 	group.endWithoutCharge(transaction, stateAborted,
 		fmt.Sprintf("%d%% to %d%% of the cohort has too little allowance left, and max_denied_fraction is %v",
 			study.DeniedPercent-studyspec.DeniedPercentStep, study.DeniedPercent, float64(maxPercent)/100))
@@ -44,6 +50,9 @@ func (group *Group) pauseIfDepleted(transaction *statev1.TransactionRecord, exha
 	group.changeStudyState(study, studyPaused, DepletedReason)
 	return true
 }
+
+// HeldReason is the reason of an attempt that max_denied_fraction has aborted without a pause.
+const HeldReason = "other reservations hold the allowance of more of the cohort than max_denied_fraction; the round is retried"
 
 // DepletedReason is the state_reason of a study that max_denied_fraction has paused.
 const DepletedReason = "more of its cohort than max_denied_fraction has too little allowance left"

@@ -280,7 +280,7 @@ func (study *study) submitStudy(ctx context.Context) error {
 			Algorithm:    &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{}},
 		},
 		RetainedVersionCount: retainedVersionCount,
-	}, initialModel, client.AllowNoisyRounds())
+	}, initialModel, client.AllowNoisyRounds(), client.MaxDeniedFraction(1))
 	return err
 }
 

@@ -126,7 +126,7 @@ func (load *roundLoad) createStudy(ctx context.Context, studyIndex int) error {
 	spec.RoundCount, spec.NoiseMultiplier = 10_000, ledgerjob.NoiseMultiplier
 	spec.ClientCount, spec.MaxCohortSize, spec.MaxDropout = roundHospitalCount, uint64(load.OperationSize+len(load.extraPatients)), new(0.0)
 	spec.JoinTimeout, spec.UploadTimeout = durationpb.New(roundJoinTimeout), durationpb.New(roundUploadTimeout)
-	approval, err := load.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds())
+	approval, err := load.operator.SubmitStudy(ctx, spec, model, client.AllowNoisyRounds(), client.MaxDeniedFraction(1))
 	for index := 0; err == nil && index < len(load.agents); index++ {
 		load.studies[studyIndex][index], err = load.agents[index].OpenStudy(ctx, approval)
 	}

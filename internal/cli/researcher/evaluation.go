@@ -19,7 +19,8 @@ type estimateResult struct {
 	Value float64 `json:"value"`
 	Lower float64 `json:"lower"`
 	// Upper is null if the figure has no upper bound.
-	Upper *float64 `json:"upper"`
+	Upper     *float64 `json:"upper"`
+	isUnknown bool
 }
 
 // figureResults maps the name of a field of EvaluationFigures to its estimate.
@@ -28,7 +29,7 @@ type figureResults map[string]estimateResult
 func newFigureResults(figures *pomonav1.EvaluationFigures) figureResults {
 	results := figureResults{}
 	for _, figure := range evaluation.ListFigures(figures) {
-		result := estimateResult{Value: figure.Value, Lower: figure.Lower}
+		result := estimateResult{Value: figure.Value, Lower: figure.Lower, isUnknown: figure.IsUnknown()}
 		if !math.IsInf(figure.Upper, 1) {
 			result.Upper = new(figure.Upper)
 		}
@@ -37,13 +38,8 @@ func newFigureResults(figures *pomonav1.EvaluationFigures) figureResults {
 	return results
 }
 
-// isUninformative reports whether the interval is the figure's whole range, in which case the value is only noise.
-func (estimate estimateResult) isUninformative() bool {
-	return estimate.Upper == nil || estimate.Lower == 0 && *estimate.Upper == 1 || estimate.Lower < 0 && estimate.Lower == -*estimate.Upper
-}
-
 func (estimate estimateResult) formatInterval() string {
-	if estimate.isUninformative() {
+	if estimate.isUnknown {
 		return "unknown"
 	}
 	return estimate.formatBrackets()

@@ -37,7 +37,7 @@ type resultRow struct {
 }
 
 func newResultRow(result statistics.Result) resultRow {
-	return resultRow{newResultKey(result), estimateResult{result.Value, result.Lower, &result.Upper}}
+	return resultRow{newResultKey(result), estimateResult{Value: result.Value, Lower: result.Lower, Upper: &result.Upper}}
 }
 
 func writeResultsCSV(output io.Writer, rows []resultRow) error {

@@ -1,6 +1,8 @@
 package evaluation
 
 import (
+	"math"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
 
@@ -9,6 +11,11 @@ type Figure struct {
 	// Name is the field's name, such as "auroc".
 	Name string
 	*pomonav1.Estimate
+}
+
+// IsUnknown reports whether the interval is the figure's whole range. The value is then only noise, and must not be shown.
+func (figure Figure) IsUnknown() bool {
+	return math.IsInf(figure.Upper, 1) || figure.Lower == 0 && figure.Upper == 1 || figure.Lower < 0 && figure.Lower == -figure.Upper
 }
 
 // ListFigures returns the figures that are set, in the message's order.

@@ -97,8 +97,9 @@ func TestPageInBrowser(t *testing.T) {
 	checkEqual(t, "the study's page", []string{
 		getText("#study-heading h2"), getText("#study-heading bdi"), getText("#metrics figcaption"),
 		getText("#metrics figure:nth-child(2) figcaption"), getText("#attempts tr:nth-child(2) bdi"),
-	}, []string{hostileText + "-140", hostileText, "Loss 0.1 [0.05, 0.15]", "Calibration 1 [0.5, ∞]", hostileText})
+	}, []string{hostileText + "-140", hostileText, "Loss 0.1 [0.05, 0.15]", "Calibration unknown", hostileText})
 	checkEqual(t, "points of the loss", countElements("#metrics figure:first-child circle"), 10)
+	checkEqual(t, "points of the unknown calibration", countElements("#metrics figure:nth-child(2) circle"), 0)
 	checkEqual(t, "injected elements on the study's page", countElements("main img, main script"), 0)
 	otherTab := browser.MustPage(page.MustInfo().URL)
 	otherTab.MustElement("#attempts td")

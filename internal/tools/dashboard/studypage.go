@@ -48,10 +48,11 @@ type attemptRow struct {
 	Detail     string `json:"detail,omitempty"`
 }
 
-// point is a metric's value in one round. A bound of its 95% interval is nil if it is unknown or infinite.
+// point is a metric's value in one round. The bounds of its 95% interval are nil if it has none.
 type point struct {
-	Round uint64   `json:"round"`
-	Value float64  `json:"value"`
+	Round uint64 `json:"round"`
+	// Value is nil if it is only noise.
+	Value *float64 `json:"value,omitempty"`
 	Lower *float64 `json:"lower,omitempty"`
 	Upper *float64 `json:"upper,omitempty"`
 }
@@ -112,9 +113,6 @@ func getFinite(value float64) *float64 {
 }
 
 func (timeline *timeline) addPoint(name string, added point) {
-	if getFinite(added.Value) == nil {
-		return
-	}
 	index := slices.IndexFunc(timeline.series, func(series *series) bool { return series.Name == name })
 	if index < 0 {
 		index, timeline.series = len(timeline.series), append(timeline.series, &series{seriesView: seriesView{Name: name, Stride: 1}})
@@ -134,23 +132,27 @@ func (timeline *timeline) addOutcome(outcome *pomonav1.Outcome) {
 	}
 	if metrics := outcome.GetEvaluation(); metrics.GetFigures() != nil {
 		for _, figure := range evaluation.ListFigures(metrics.GetFigures()) {
-			timeline.addPoint(figure.Name, point{round, figure.GetValue(), getFinite(figure.GetLower()), getFinite(figure.GetUpper())})
+			added := point{Round: round}
+			if !figure.IsUnknown() {
+				added = point{round, getFinite(figure.GetValue()), getFinite(figure.GetLower()), getFinite(figure.GetUpper())}
+			}
+			timeline.addPoint(figure.Name, added)
 		}
 	} else if metrics != nil {
 		// A study of format_version 1 has no intervals.
 		for name, value := range map[string]*float64{"loss": &metrics.Loss, "accuracy": metrics.Accuracy, "auroc": metrics.Auroc} {
 			if value != nil {
-				timeline.addPoint(name, point{Round: round, Value: *value})
+				timeline.addPoint(name, point{Round: round, Value: getFinite(*value)})
 			}
 		}
 	}
 	// The ledger hides the values below from researchers.
 	if outcome.GetChargedCount() > 0 {
-		timeline.addPoint("charged_count", point{Round: round, Value: float64(outcome.GetChargedCount())})
+		timeline.addPoint("charged_count", point{Round: round, Value: new(float64(outcome.GetChargedCount()))})
 	}
 	if outcome.GetTimings() != nil {
-		timeline.addPoint("duration_ms", point{Round: round, Value: float64(sumDurationMs(outcome.GetTimings()))})
-		timeline.addPoint("overhead_ms", point{Round: round, Value: float64(sumOverheadMs(outcome.GetTimings()))})
+		timeline.addPoint("duration_ms", point{Round: round, Value: new(float64(sumDurationMs(outcome.GetTimings())))})
+		timeline.addPoint("overhead_ms", point{Round: round, Value: new(float64(sumOverheadMs(outcome.GetTimings())))})
 	}
 }
 

@@ -26,7 +26,7 @@ func TestStudyPageReadsEachAttemptOnceAndStaysSmall(t *testing.T) {
 			t.Errorf("%s has %d points up to round %d", series.Name, len(points), points[len(points)-1].Round)
 		}
 		if series.Name == "loss" {
-			checkEqual(t, "second point", series.Points[1], point{21, 1.0 / 3, new(1.0/3 - 0.05), new(1.0/3 + 0.05)})
+			checkEqual(t, "second point", series.Points[1], point{21, new(1.0 / 3), new(1.0/3 - 0.05), new(1.0/3 + 0.05)})
 		}
 	}
 	checkEqual(t, "strides", strides, map[string]int{"loss": 2, "calibration": 2, "charged_count": 16, "duration_ms": 16, "overhead_ms": 16})

@@ -39,12 +39,13 @@ export function listStudyTiles(study, spentHeading) {
 }
 
 function createFigure({ points, stride }, width, [, title, formatValue = formatDecimal, isZeroBased = false]) {
-  const { value, lower, upper } = points.at(-1), formatBound = (bound) => bound === undefined ? "∞" : formatValue(bound);
-  const interval = lower === undefined ? "" : ` [${formatBound(lower)}, ${formatBound(upper)}]`;
+  const { value, lower, upper } = points.at(-1), knownPoints = points.filter((point) => point.value !== undefined);
+  const interval = lower === undefined ? "" : ` [${formatValue(lower)}, ${formatValue(upper)}]`;
   return createElement("figure", {},
-    createElement("figcaption", {}, `${title} `, createElement("strong", {}, formatValue(value)),
+    createElement("figcaption", {}, `${title} `, createElement("strong", {}, value === undefined ? "unknown" : formatValue(value)),
       createText("muted", interval + (stride > 1 ? ` · 1 value in ${formatCount(stride)} is drawn` : ""))),
-    createSeriesChart(points, width, `${title} by round`, formatValue, isZeroBased));
+    knownPoints.length ? createSeriesChart(knownPoints, width, `${title} by round`, formatValue, isZeroBased)
+      : createNotice("The noise exceeds this figure's range."));
 }
 
 export function createMetrics(study, width) {
@@ -57,7 +58,7 @@ export function createMetrics(study, width) {
     study.unread_round && `The rounds from ${formatCount(study.unread_round)} on are not read yet.`,
     !study.evaluation_interval && "This study does not evaluate, so it has no loss or accuracy.",
     study.evaluation_interval && !loss && `No evaluation is released yet. One round in ${formatCount(study.evaluation_interval)} evaluates.`,
-    loss && (loss.points[0].lower === undefined ? "The values have noise, and this study's format has no intervals."
+    loss && (loss.points[0].value !== undefined && loss.points[0].lower === undefined ? "The values have noise, and this study's format has no intervals."
       : "Each caption has the latest value. Bands and brackets are 95% intervals for the evaluated patients."),
   ];
   return [createElement("div", { class: `charts columns-${columnCount}` }, ...figures), ...notices.filter(Boolean).map(createNotice)];

@@ -92,7 +92,7 @@ export function createOverheadChart(points, width) {
     }));
 }
 
-// createSeriesChart draws a metric by round, with a band for its intervals. A missing bound extends the band to the edge.
+// createSeriesChart draws a metric by round, with a band for its intervals.
 export function createSeriesChart(points, width, description, formatValue, isZeroBased) {
   const values = points.flatMap(({ value, lower, upper }) => [value, lower ?? value, upper ?? value]);
   const firstRound = points[0].round, lastRound = points.at(-1).round;
@@ -100,10 +100,10 @@ export function createSeriesChart(points, width, description, formatValue, isZer
   const xLabels = [`Round ${formatCount(firstRound)}`, lastRound > firstRound ? formatCount(lastRound) : ""];
   return createChart(width, description, range, formatValue, xLabels, (getX, getY) => {
     const getRoundX = ({ round }) => getX((round - firstRound) / Math.max(lastRound - firstRound, 1));
-    const bounded = points.filter(({ lower, upper }) => lower !== undefined || upper !== undefined);
+    const bounded = points.filter(({ lower }) => lower !== undefined);
     const band = [
-      ...bounded.map((point) => [getRoundX(point), point.upper === undefined ? chart.top : getY(point.upper)]),
-      ...bounded.toReversed().map((point) => [getRoundX(point), point.lower === undefined ? chart.bottom : getY(point.lower)]),
+      ...bounded.map((point) => [getRoundX(point), getY(point.upper)]),
+      ...bounded.toReversed().map((point) => [getRoundX(point), getY(point.lower)]),
     ];
     return [
       createShape("polygon", { class: "active", points: band.join(" ") }),

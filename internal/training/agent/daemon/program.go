@@ -77,7 +77,7 @@ func (daemon *daemon) runProgram(ctx, daemonCtx context.Context, approved approv
 	defer study.Close()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	go daemon.watchTable(ctx, state, func() { stop(errTableChanged) })
+	daemon.watchTable(ctx, state, func() { stop(errTableChanged) })
 	load.start(scaleLoadTime(state.registration.GetLoadTime(), spec))
 	if runner.startSlots.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)

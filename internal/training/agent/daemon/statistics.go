@@ -47,7 +47,9 @@ func (daemon *daemon) contributeTable(
 	// As the end of a program's session does, this stops the next attempt, and not one that has admitted patients.
 	tableCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go daemon.watchTable(tableCtx, state, cancel)
+	if daemon.watchTable(tableCtx, state, cancel); tableCtx.Err() != nil {
+		return errSessionClosed
+	}
 	started := &participant{
 		approvals: daemon.approvals, approved: approved, study: study, ledger: daemon.ledger, cohort: cohort, board: &daemon.board,
 		logger: logger, sessionCtx: tableCtx, placeholders: newPlaceholderTable(),

@@ -42,12 +42,21 @@ func explainLookupError(tableName string, err error) error {
 	return fmt.Errorf("look up the patients of table %q: %w", tableName, err)
 }
 
-// watchTable calls reportChange once the table differs from state, unless ctx ends first.
+// watchTable calls reportChange once the table differs from state, unless ctx ends first. It returns after the first
+// comparison, which finds a change during the table's load.
 func (daemon *daemon) watchTable(ctx context.Context, state tableState, reportChange func()) {
-	for transport.Sleep(ctx, tablePollInterval) == nil {
-		if latest, _ := daemon.readTableState(state.registration.Name); !reflect.DeepEqual(latest, state) {
+	checkForChange := func() bool {
+		latest, _ := daemon.readTableState(state.registration.Name)
+		hasChanged := !reflect.DeepEqual(latest, state)
+		if hasChanged {
 			reportChange()
-			return
 		}
+		return hasChanged
+	}
+	if !checkForChange() {
+		go func() {
+			for transport.Sleep(ctx, tablePollInterval) == nil && !checkForChange() {
+			}
+		}()
 	}
 }

@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -17,20 +19,49 @@ func (protocol *Protocol) FetchGroupCount(ctx context.Context) (int, error) {
 	return max(protocol.layout.GetFirstGroupCount(), int(result.DecisionGroupCount)), err
 }
 
-// queryStudyGroup follows the delegations to the study's group, without a placement or a cache.
-func (protocol *Protocol) queryStudyGroup(ctx context.Context, name string, query *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
-	for groupCount := protocol.layout.GetFirstGroupCount(); ; {
-		id := sharding.Layout{DecisionGroupCount: groupCount}.HashName(name)
-		result, err := protocol.queryDecisions(ctx, id, query)
-		if err == nil || result.DecisionGroupCount == 0 || !apierror.IsRetryable(err) {
-			return result, err
-		}
-		owner, ownerErr := protocol.queryDecisions(ctx, id,
-			&statev1.DecisionQuery{Operation: &statev1.DecisionQuery_FindOwner{FindOwner: &statev1.FindOwner{Name: name}}})
-		if groupCount = int(owner.DelegatedCount); ownerErr != nil || groupCount == 0 {
-			return result, err
-		}
+// fetchStudies reads the studies together, and follows the delegations to their groups without a placement or a cache. The
+// result lacks each study that does not exist.
+func (protocol *Protocol) fetchStudies(ctx context.Context, names []string) (map[string]*pomonav1.Study, error) {
+	studiesByName, groupCountsByName := map[string]*pomonav1.Study{}, map[string]int{}
+	makeCall := func(name string, query *statev1.DecisionQuery) router.Call {
+		layout := sharding.Layout{DecisionGroupCount: cmp.Or(groupCountsByName[name], protocol.layout.GetFirstGroupCount())}
+		return router.Call{GroupID: layout.HashName(name), IsQuery: true, Request: query, Result: &statev1.DecisionResult{}}
 	}
+	for len(names) > 0 {
+		var reads, searches []router.Call
+		for _, name := range names {
+			operation := &statev1.DecisionQuery_GetStudy{GetStudy: &pomonav1.GetStudyRequest{Study: name}}
+			reads = append(reads, makeCall(name, &statev1.DecisionQuery{Operation: operation}))
+		}
+		protocol.environment.RunCalls(ctx, reads)
+		var delegatedNames []string
+		var readErrors []error
+		for index, read := range reads {
+			switch name, result := names[index], read.Result.(*statev1.DecisionResult); {
+			case read.Err == nil:
+				studiesByName[name] = result.Studies[0]
+			case apierror.GetReason(read.Err) == apierror.NotFound:
+			case result.DecisionGroupCount == 0 || !apierror.IsRetryable(read.Err):
+				return nil, read.Err
+			default:
+				operation := &statev1.DecisionQuery_FindOwner{FindOwner: &statev1.FindOwner{Name: name}}
+				searches = append(searches, makeCall(name, &statev1.DecisionQuery{Operation: operation}))
+				delegatedNames, readErrors = append(delegatedNames, name), append(readErrors, read.Err)
+			}
+		}
+		if len(searches) > 0 {
+			protocol.environment.RunCalls(ctx, searches)
+		}
+		for index, search := range searches {
+			groupCount := int(search.Result.(*statev1.DecisionResult).DelegatedCount)
+			if search.Err != nil || groupCount == 0 {
+				return nil, readErrors[index]
+			}
+			groupCountsByName[delegatedNames[index]] = groupCount
+		}
+		names = delegatedNames
+	}
+	return studiesByName, nil
 }
 
 func makeDelegationCall(index int, command *statev1.DelegateNames) router.Call {

@@ -13,10 +13,12 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 )
+
+// studyBatchLength studies take one round trip, and at most 64 MiB of specifications.
+const studyBatchLength = 128
 
 // This file bounds a person's spend, at the kept token's Rényi order, from the spend of the tokens.
 //
@@ -48,25 +50,23 @@ func (protocol *Protocol) boundOverlap(ctx context.Context, scan overlapScan, as
 			spendsByStudy[spend.Study] = append(spendsByStudy[spend.Study], spend)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(spendsByStudy)) {
-		if len(spendsByStudy[name]) == 1 {
-			continue
-		}
-		operation := &statev1.DecisionQuery_GetStudy{GetStudy: &pomonav1.GetStudyRequest{Study: name}}
-		query := &statev1.DecisionQuery{Operation: operation}
-		result, err := protocol.queryStudyGroup(ctx, name, query)
-		if apierror.GetReason(err) == apierror.NotFound {
-			overlapUnits := boundStudyOverlap(&pomonav1.StudySpec{}, spendsByStudy[name], tokens[0].Policy.Order)
-			unexplainedUnits = accounting.AddUnits(unexplainedUnits, overlapUnits)
-			continue
-		} else if err != nil {
+	sharedNames := slices.DeleteFunc(slices.Sorted(maps.Keys(spendsByStudy)), func(name string) bool { return len(spendsByStudy[name]) == 1 })
+	for names := range slices.Chunk(sharedNames, studyBatchLength) {
+		studiesByName, err := protocol.fetchStudies(ctx, names)
+		if err != nil {
 			return 0, err
 		}
-		var spec pomonav1.StudySpec
-		if err := proto.Unmarshal(result.Studies[0].Spec, &spec); err != nil {
-			return 0, err
+		for _, name := range names {
+			var spec pomonav1.StudySpec
+			if err := proto.Unmarshal(studiesByName[name].GetSpec(), &spec); err != nil {
+				return 0, err
+			}
+			if overlapUnits := boundStudyOverlap(&spec, spendsByStudy[name], tokens[0].Policy.Order); studiesByName[name] == nil {
+				unexplainedUnits = accounting.AddUnits(unexplainedUnits, overlapUnits)
+			} else {
+				units = accounting.AddUnits(units, overlapUnits)
+			}
 		}
-		units = accounting.AddUnits(units, boundStudyOverlap(&spec, spendsByStudy[name], tokens[0].Policy.Order))
 	}
 	if unexplainedUnits > 0 && !assumesUnsampled {
 		return unboundedUnits, nil

@@ -19,7 +19,8 @@ type survival struct{ grid }
 
 func (survival survival) getBlockLength() int { return 2 * survival.binCount }
 
-// encodePatients uses a patient's earliest event, and without one the latest time. It skips a row that lacks either value.
+// encodePatients uses a patient's earliest event, and without one the latest time. It skips a row without a time. Exports
+// often leave the event blank for those who have none, so a missing event is no event.
 func (survival survival) encodePatients(rows *selectedRows) ([]int32, error) {
 	times, err := rows.evaluateColumn(survival.column.Expression, dataframe.Number)
 	if err != nil {
@@ -34,11 +35,11 @@ func (survival survival) encodePatients(rows *selectedRows) ([]int32, error) {
 	codes := slices.Repeat([]int32{missingCode}, rows.patientCount)
 	for row, patient := range rows.patientOfRow {
 		time := times.Values[row]
-		if patient < 0 || math.IsNaN(time) || math.IsNaN(events[row]) {
+		if patient < 0 || math.IsNaN(time) {
 			continue
 		}
 		code := survival.findPoint(time, math.Ceil)
-		if events[row] == 0 || time > survival.column.Upper {
+		if events[row] == 0 || math.IsNaN(events[row]) || time > survival.column.Upper {
 			code += firstCensoredCode
 		}
 		if previous := codes[patient]; previous == missingCode || min(previous, code) >= firstCensoredCode {

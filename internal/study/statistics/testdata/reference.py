@@ -75,7 +75,7 @@ def compute_histogram(values: pd.Series, settings: dict[str, Any]) -> Iterator[F
 def compute_survival(rows: pd.DataFrame, settings: dict[str, Any]) -> Iterator[Figure]:
     (lower, upper), step = settings["bounds"], settings["step"]
     times, events = (evaluate_expression(rows, settings[key]) for key in ("column", "event"))
-    is_known = times.notna() & events.notna()
+    is_known = times.notna()
     times, events = times[is_known], events[is_known]
     event_times = times.where(events == 1).groupby(level=0).min()
     durations = event_times.fillna(times.groupby(level=0).max()).clip(lower=lower)

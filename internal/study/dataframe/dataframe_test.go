@@ -71,6 +71,7 @@ var resultsBySource = map[string]string{
 	"admitted in ['2030-01-01']":            "boolean 1 0 NaN",
 	"admitted + 30 - '2030-01-01'":          "number 30 29.5 NaN",
 	"year(min(admitted, '2030-06-01'))":     "number 2030 2029 NaN",
+	"'a\u0308' == '\u00e4'":                 "boolean 1 1 1",
 	"'a'":                                   "text a a a",
 	"1 in [1]":                              "boolean 1 1 1",
 }
@@ -111,6 +112,7 @@ func TestInvalidExpressionsNameTheCause(t *testing.T) {
 		"age > 65 AND died":                 "write conditions as in",
 		"":                                  "unexpected token EOF",
 		"not age > 65":                      "not does not apply to number column age: put the condition after not in parentheses",
+		"not died == nil":                   "not before a comparison with nil is ambiguous",
 		"code == 250":                       "== does not apply to text column code and a number",
 		"age in ['70']":                     "in does not apply to number column age and a text",
 		"admitted > '01/02/2030'":           "a date is written as '2030-01-31'",

@@ -11,6 +11,7 @@ import (
 	"github.com/expr-lang/expr/ast"
 	"github.com/expr-lang/expr/file"
 	"github.com/expr-lang/expr/parser"
+	"golang.org/x/text/unicode/norm"
 )
 
 // Limits of an expression.
@@ -163,7 +164,11 @@ func (converter *converter) convertCall(name string, arguments []ast.Node) (*ope
 func (converter *converter) convertBinary(node *ast.BinaryNode) (*operation, error) {
 	operator := resolveAlias(node.Operator)
 	_, isNil := node.Right.(*ast.NilNode)
+	left, isUnary := node.Left.(*ast.UnaryNode)
 	switch {
+	case isNil && isUnary && resolveAlias(left.Operator) == "not":
+		// The parser applies not first, and SQL and Python apply it last.
+		return nil, errors.New("not before a comparison with nil is ambiguous: write x != nil or x == nil")
 	case isNil && operator == "==":
 		return converter.convertOperands(isMissingOperator, node.Left)
 	case isNil && operator == "!=":
@@ -192,7 +197,7 @@ func convertConstant(node ast.Node) *Column {
 	case *ast.BoolNode:
 		return &Column{Type: Boolean, Values: []float64{ConvertBoolean(node.Value)}}
 	case *ast.StringNode:
-		return &Column{Type: Text, Values: []float64{0}, Texts: []string{node.Value}}
+		return &Column{Type: Text, Values: []float64{0}, Texts: []string{norm.NFC.String(node.Value)}}
 	case *ast.UnaryNode:
 		if constant := convertConstant(node.Node); node.Operator == "-" && constant != nil && constant.Type == Number {
 			return &Column{Type: Number, Values: []float64{-constant.Values[0]}}

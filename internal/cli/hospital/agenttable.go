@@ -114,16 +114,20 @@ The agent reads the file again when it has changed. Repeat the command to replac
 
 // declareColumns sets the columns, and validates registration. A heading such as "Length of stay" becomes length_of_stay.
 func declareColumns(registration *table.Registration, namesByType map[dataframe.Type]*[]string) error {
-	registration.Columns = map[string]dataframe.Type{}
+	registration.Columns, registration.Headings = map[string]dataframe.Type{}, map[string]string{}
 	for _, columnType := range dataframe.Types {
 		for _, heading := range *namesByType[columnType] {
-			name := strings.Join(strings.FieldsFunc(strings.ToLower(tokenfile.DecodeText(heading)), func(character rune) bool {
+			heading = tokenfile.DecodeText(heading)
+			name := strings.Join(strings.FieldsFunc(strings.ReplaceAll(strings.ToLower(heading), "%", " percent "), func(character rune) bool {
 				return !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '_'
 			}), "_")
 			if _, found := registration.Columns[name]; found {
 				return fmt.Errorf("column %s is declared twice", name)
 			}
 			registration.Columns[name] = columnType
+			if _, err := tokenfile.FindColumns([]string{heading}, []string{name}); err != nil {
+				registration.Headings[name] = heading
+			}
 		}
 	}
 	if err := dataframe.ValidateName("NAME", registration.Name); err != nil {

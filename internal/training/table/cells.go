@@ -62,8 +62,8 @@ func listDateLayouts(orderedDates ...string) (layouts []string) {
 // columnBuilder converts cells to the values of one column.
 type columnBuilder struct {
 	*dataframe.Column
-	name        string
-	decimalMark string
+	name, heading string
+	decimalMark   string
 	// isPointAmbiguous refuses 1.234 in a file with semicolons, which spreadsheets write where the decimal mark is a comma.
 	isPointAmbiguous bool
 	missingCells     []string
@@ -75,7 +75,8 @@ type columnBuilder struct {
 
 func newColumnBuilder(registration Registration, name string) *columnBuilder {
 	builder := &columnBuilder{
-		Column: &dataframe.Column{Type: registration.Columns[name]}, name: name, decimalMark: registration.DecimalMark,
+		Column: &dataframe.Column{Type: registration.Columns[name]}, name: name, heading: registration.getHeading(name),
+		decimalMark:  registration.DecimalMark,
 		missingCells: slices.Concat(nullCells, registration.MissingValues),
 		dateLayouts:  slices.Clone(dateLayouts[registration.DateOrder]), valuesByCell: map[string]float64{},
 	}

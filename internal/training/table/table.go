@@ -60,6 +60,12 @@ type Registration struct {
 	LoadSeconds float64 `toml:"load_seconds,omitempty" json:"load_seconds,omitempty"`
 	// Columns has the only columns that a study can read. A name matches the file's in any letter case and with any punctuation.
 	Columns map[string]dataframe.Type `toml:"columns" json:"columns"`
+	// Headings has the file's name of each column that has a unit in it, such as "NEUT%", which a study's name cannot have.
+	Headings map[string]string `toml:"headings,omitempty" json:"headings,omitempty"`
+}
+
+func (registration Registration) getHeading(name string) string {
+	return cmp.Or(registration.Headings[name], name)
 }
 
 // Validate checks the declaration, and opens no file.
@@ -77,7 +83,9 @@ func (registration Registration) Validate() error {
 		return fmt.Errorf("the load time is %v s, expected %v to %v", registration.LoadSeconds, minLoadTime, maxLoadTime)
 	}
 	names := registration.ListColumns()
+	var headings []string
 	for _, name := range names {
+		headings = append(headings, registration.getHeading(name))
 		if err := dataframe.ValidateName("a column's name", name); err != nil {
 			return err
 		}
@@ -86,7 +94,7 @@ func (registration Registration) Validate() error {
 		}
 	}
 	// A study could otherwise select one patient by their token.
-	if _, err := tokenfile.FindColumns(append(names, registration.TokenColumn), []string{registration.TokenColumn}); err != nil {
+	if _, err := tokenfile.FindColumns(append(headings, registration.TokenColumn), []string{registration.TokenColumn}); err != nil {
 		return fmt.Errorf("%q is the token column, which cannot also be a column of data", registration.TokenColumn)
 	}
 	return nil
@@ -241,7 +249,7 @@ func newRowsBuilder(registration Registration, names []string, encoding identity
 
 func (builder *rowsBuilder) listColumnNames() (names []string) {
 	for _, column := range builder.columns {
-		names = append(names, column.name)
+		names = append(names, column.heading)
 	}
 	return names
 }

@@ -9,6 +9,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [The runs behind the second release's figures](second-release-runs.md)
 - [Runs of version 3](third-release-runs.md)
 - [The figures of the third release](third-release-figures.md)
+- [What version 5 gates, and why](version-5.md)
 - [Runs of version 4](fourth-release-runs.md)
 - [Where the time goes, at full size](where-the-time-goes.md)
 - [Leads that version 3 left open](leads-of-version-3.md)

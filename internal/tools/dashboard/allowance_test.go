@@ -83,7 +83,7 @@ func (fixture *ledgerFixture) createNamedStudy(name string, noiseMultiplier floa
 		MaxCohortSize: 1000, MaxAllowanceShare: 1, ClientCount: 10, Period: durationpb.New(studyPeriod),
 		Optimizer: &pomonav1.OptimizerSpec{LearningRate: 0.1},
 	}
-	request := &pomonav1.CreateStudyRequest{InitialWeights: fixture.weights, Spec: spec, AllowNoisyRounds: name != "heart"}
+	request := &pomonav1.CreateStudyRequest{InitialWeights: fixture.weights, Spec: spec, AllowNoisyRounds: name != "heart", MaxDeniedFraction: 1}
 	testutil.Must(fixture.admin.CreateStudy(fixture.t.Context(), request))
 }
 

@@ -366,7 +366,10 @@ func (x *AddDecisionGroupsResponse) GetPlacementVersion() uint64 {
 type ExcuseNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node that will never run again.
-	NodeId        uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The nodes that the caller will excuse next. The request is refused if the
+	// excuse of any of them would be.
+	NextNodeIds   []uint64 `protobuf:"varint,2,rep,packed,name=next_node_ids,json=nextNodeIds,proto3" json:"next_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +409,13 @@ func (x *ExcuseNodeRequest) GetNodeId() uint64 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *ExcuseNodeRequest) GetNextNodeIds() []uint64 {
+	if x != nil {
+		return x.NextNodeIds
+	}
+	return nil
 }
 
 type ExcuseNodeResponse struct {
@@ -484,9 +494,10 @@ const file_pomona_v1_node_proto_rawDesc = "" +
 	"\x18AddDecisionGroupsRequest\x120\n" +
 	"\x14decision_group_count\x18\x01 \x01(\rR\x12decisionGroupCount\"H\n" +
 	"\x19AddDecisionGroupsResponse\x12+\n" +
-	"\x11placement_version\x18\x01 \x01(\x04R\x10placementVersion\",\n" +
+	"\x11placement_version\x18\x01 \x01(\x04R\x10placementVersion\"P\n" +
 	"\x11ExcuseNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"r\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\"\n" +
+	"\rnext_node_ids\x18\x02 \x03(\x04R\vnextNodeIds\"r\n" +
 	"\x12ExcuseNodeResponse\x12*\n" +
 	"\x11informed_node_ids\x18\x01 \x03(\x04R\x0finformedNodeIds\x120\n" +
 	"\x14unreachable_node_ids\x18\x02 \x03(\x04R\x12unreachableNodeIds*\x88\x01\n" +

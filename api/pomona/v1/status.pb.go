@@ -218,8 +218,8 @@ func (x *GetStatusRequest) GetProbeAggregators() bool {
 
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every group has a leader, and every decision group has an aggregator. Rounds
-	// also require a quorum of trustees: see aggregators, or GetReadiness.
+	// Every group has a leader and can commit, and every decision group has an aggregator.
+	// Rounds also require a quorum of trustees: see aggregators, or GetReadiness.
 	Ready  bool           `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
 	Nodes  []*NodeStatus  `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Groups []*GroupStatus `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
@@ -550,6 +550,9 @@ type NodeStatus struct {
 	State     NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=pomona.v1.NodeState" json:"state,omitempty"`
 	// The answering node ignores this one, because the operator has excused it.
 	Excused bool `protobuf:"varint,8,opt,name=excused,proto3" json:"excused,omitempty"`
+	// The node is not reachable, but runs: it answers the caller or another node.
+	// Only the Go library sets this, after it has compared several nodes' answers.
+	CutOff bool `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The most frequent first.
 	ShedWork []*ShedWork `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
 	// The version of the node's binary. Zero means 1 if the node is reachable.
@@ -632,6 +635,13 @@ func (x *NodeStatus) GetExcused() bool {
 	return false
 }
 
+func (x *NodeStatus) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 func (x *NodeStatus) GetShedWork() []*ShedWork {
 	if x != nil {
 		return x.ShedWork
@@ -675,6 +685,8 @@ type GroupStatus struct {
 	// For a decision group: the shards that have decisions to settle, and have
 	// confirmed none for 30 s.
 	BlockedShards []uint32 `protobuf:"varint,10,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
+	// The least write_delay_ms within which a majority of the leader's voters are.
+	CommitDelayMs uint64 `protobuf:"varint,11,opt,name=commit_delay_ms,json=commitDelayMs,proto3" json:"commit_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +791,13 @@ func (x *GroupStatus) GetBlockedShards() []uint32 {
 	return nil
 }
 
+func (x *GroupStatus) GetCommitDelayMs() uint64 {
+	if x != nil {
+		return x.CommitDelayMs
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	NodeId       uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -795,6 +814,9 @@ type ReplicaStatus struct {
 	Diverged bool `protobuf:"varint,8,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The voters that this replica counts in no quorum until a leader readmits them.
 	AbsentNodeIds []uint64 `protobuf:"varint,9,rep,packed,name=absent_node_ids,json=absentNodeIds,proto3" json:"absent_node_ids,omitempty"`
+	// The longer of the node's current sync, and the time for which the leader has
+	// awaited this voter's acknowledgement.
+	WriteDelayMs  uint64 `protobuf:"varint,10,opt,name=write_delay_ms,json=writeDelayMs,proto3" json:"write_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +914,13 @@ func (x *ReplicaStatus) GetAbsentNodeIds() []uint64 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetWriteDelayMs() uint64 {
+	if x != nil {
+		return x.WriteDelayMs
+	}
+	return 0
+}
+
 var File_pomona_v1_status_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_status_proto_rawDesc = "" +
@@ -929,7 +958,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\rServerVersion\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xb8\x02\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xd1\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -937,10 +966,11 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12*\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x14.pomona.v1.NodeStateR\x05state\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\x120\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\x12\x17\n" +
+	"\acut_off\x18\t \x01(\bR\x06cutOff\x120\n" +
 	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x126\n" +
-	"\aarchive\x182 \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"\xb9\x03\n" +
+	"\aarchive\x182 \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"\xe1\x03\n" +
 	"\vGroupStatus\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\x04kind\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12$\n" +
@@ -952,7 +982,8 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x18unsettled_decision_count\x18\b \x01(\x04R\x16unsettledDecisionCount\x12 \n" +
 	"\vaggregators\x18\t \x03(\tR\vaggregators\x12%\n" +
 	"\x0eblocked_shards\x18\n" +
-	" \x03(\rR\rblockedShards\"\xad\x02\n" +
+	" \x03(\rR\rblockedShards\x12&\n" +
+	"\x0fcommit_delay_ms\x18\v \x01(\x04R\rcommitDelayMs\"\xd3\x02\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
@@ -964,7 +995,9 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x10awaited_node_ids\x18\x06 \x03(\x04R\x0eawaitedNodeIds\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x1a\n" +
 	"\bdiverged\x18\b \x01(\bR\bdiverged\x12&\n" +
-	"\x0fabsent_node_ids\x18\t \x03(\x04R\rabsentNodeIds*u\n" +
+	"\x0fabsent_node_ids\x18\t \x03(\x04R\rabsentNodeIds\x12$\n" +
+	"\x0ewrite_delay_ms\x18\n" +
+	" \x01(\x04R\fwriteDelayMs*u\n" +
 	"\tGroupKind\x12\x1a\n" +
 	"\x16GROUP_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12GROUP_KIND_CATALOG\x10\x01\x12\x1b\n" +

@@ -577,11 +577,13 @@ func (x *ListReplicasResponse) GetArchive() *v1.NodeArchiveStatus {
 }
 
 type Replica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Status        *v1.ReplicaStatus      `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Status  *v1.ReplicaStatus      `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// Only from a leader: how long it has awaited each voter's acknowledgement, by node ID.
+	AcknowledgementDelaysMs map[uint64]uint64 `protobuf:"bytes,3,rep,name=acknowledgement_delays_ms,json=acknowledgementDelaysMs,proto3" json:"acknowledgement_delays_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -624,6 +626,13 @@ func (x *Replica) GetGroupId() uint32 {
 func (x *Replica) GetStatus() *v1.ReplicaStatus {
 	if x != nil {
 		return x.Status
+	}
+	return nil
+}
+
+func (x *Replica) GetAcknowledgementDelaysMs() map[uint64]uint64 {
+	if x != nil {
+		return x.AcknowledgementDelaysMs
 	}
 	return nil
 }
@@ -1106,10 +1115,14 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x122\n" +
 	"\acallers\x18\x05 \x03(\v2\x18.pomona.v1.ServerVersionR\acallers\x120\n" +
 	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x126\n" +
-	"\aarchive\x18\b \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"V\n" +
+	"\aarchive\x18\b \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"\x94\x02\n" +
 	"\aReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x120\n" +
-	"\x06status\x18\x02 \x01(\v2\x18.pomona.v1.ReplicaStatusR\x06status\"H\n" +
+	"\x06status\x18\x02 \x01(\v2\x18.pomona.v1.ReplicaStatusR\x06status\x12p\n" +
+	"\x19acknowledgement_delays_ms\x18\x03 \x03(\v24.pomona.peer.v1.Replica.AcknowledgementDelaysMsEntryR\x17acknowledgementDelaysMs\x1aJ\n" +
+	"\x1cAcknowledgementDelaysMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"H\n" +
 	"\x17ExchangePoliciesRequest\x12-\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\"I\n" +
 	"\x18ExchangePoliciesResponse\x12-\n" +
@@ -1163,7 +1176,7 @@ func file_pomona_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_pomona_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_pomona_peer_v1_peer_proto_goTypes = []any{
 	(CallKind)(0),                    // 0: pomona.peer.v1.CallKind
 	(*ExecuteCallRequest)(nil),       // 1: pomona.peer.v1.ExecuteCallRequest
@@ -1182,48 +1195,50 @@ var file_pomona_peer_v1_peer_proto_goTypes = []any{
 	(*ExcusePeerResponse)(nil),       // 14: pomona.peer.v1.ExcusePeerResponse
 	(*ExchangeManifestRequest)(nil),  // 15: pomona.peer.v1.ExchangeManifestRequest
 	(*ExchangeManifestResponse)(nil), // 16: pomona.peer.v1.ExchangeManifestResponse
-	(*v1.Error)(nil),                 // 17: pomona.v1.Error
-	(*v1.ServerVersion)(nil),         // 18: pomona.v1.ServerVersion
-	(*v1.ShedWork)(nil),              // 19: pomona.v1.ShedWork
-	(*v1.NodeArchiveStatus)(nil),     // 20: pomona.v1.NodeArchiveStatus
-	(*v1.ReplicaStatus)(nil),         // 21: pomona.v1.ReplicaStatus
-	(*v1.Policy)(nil),                // 22: pomona.v1.Policy
-	(*v11.Placement)(nil),            // 23: pomona.state.v1.Placement
+	nil,                              // 17: pomona.peer.v1.Replica.AcknowledgementDelaysMsEntry
+	(*v1.Error)(nil),                 // 18: pomona.v1.Error
+	(*v1.ServerVersion)(nil),         // 19: pomona.v1.ServerVersion
+	(*v1.ShedWork)(nil),              // 20: pomona.v1.ShedWork
+	(*v1.NodeArchiveStatus)(nil),     // 21: pomona.v1.NodeArchiveStatus
+	(*v1.ReplicaStatus)(nil),         // 22: pomona.v1.ReplicaStatus
+	(*v1.Policy)(nil),                // 23: pomona.v1.Policy
+	(*v11.Placement)(nil),            // 24: pomona.state.v1.Placement
 }
 var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: pomona.peer.v1.ExecuteCallRequest.call:type_name -> pomona.peer.v1.Call
 	0,  // 1: pomona.peer.v1.Call.kind:type_name -> pomona.peer.v1.CallKind
 	4,  // 2: pomona.peer.v1.ExecuteCallResponse.result:type_name -> pomona.peer.v1.CallResult
-	17, // 3: pomona.peer.v1.CallResult.error:type_name -> pomona.v1.Error
+	18, // 3: pomona.peer.v1.CallResult.error:type_name -> pomona.v1.Error
 	1,  // 4: pomona.peer.v1.Datagram.request:type_name -> pomona.peer.v1.ExecuteCallRequest
 	4,  // 5: pomona.peer.v1.Datagram.result:type_name -> pomona.peer.v1.CallResult
 	8,  // 6: pomona.peer.v1.ListReplicasResponse.replicas:type_name -> pomona.peer.v1.Replica
-	18, // 7: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
-	19, // 8: pomona.peer.v1.ListReplicasResponse.shed_work:type_name -> pomona.v1.ShedWork
-	20, // 9: pomona.peer.v1.ListReplicasResponse.archive:type_name -> pomona.v1.NodeArchiveStatus
-	21, // 10: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
-	22, // 11: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
-	22, // 12: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
-	23, // 13: pomona.peer.v1.WatchCatalogRequest.placement:type_name -> pomona.state.v1.Placement
-	23, // 14: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
-	22, // 15: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
-	1,  // 16: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
-	6,  // 17: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
-	9,  // 18: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
-	15, // 19: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
-	11, // 20: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
-	13, // 21: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
-	3,  // 22: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
-	7,  // 23: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
-	10, // 24: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
-	16, // 25: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
-	12, // 26: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
-	14, // 27: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 7: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
+	20, // 8: pomona.peer.v1.ListReplicasResponse.shed_work:type_name -> pomona.v1.ShedWork
+	21, // 9: pomona.peer.v1.ListReplicasResponse.archive:type_name -> pomona.v1.NodeArchiveStatus
+	22, // 10: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
+	17, // 11: pomona.peer.v1.Replica.acknowledgement_delays_ms:type_name -> pomona.peer.v1.Replica.AcknowledgementDelaysMsEntry
+	23, // 12: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
+	23, // 13: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
+	24, // 14: pomona.peer.v1.WatchCatalogRequest.placement:type_name -> pomona.state.v1.Placement
+	24, // 15: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
+	23, // 16: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
+	1,  // 17: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
+	6,  // 18: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
+	9,  // 19: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
+	15, // 20: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
+	11, // 21: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
+	13, // 22: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
+	3,  // 23: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
+	7,  // 24: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
+	10, // 25: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
+	16, // 26: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
+	12, // 27: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
+	14, // 28: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
+	23, // [23:29] is the sub-list for method output_type
+	17, // [17:23] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_pomona_peer_v1_peer_proto_init() }
@@ -1237,7 +1252,7 @@ func file_pomona_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_peer_v1_peer_proto_rawDesc), len(file_pomona_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

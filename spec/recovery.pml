@@ -6,7 +6,8 @@
  *   - The log records some voters as absent. They are counted in no quorum, and no recovery awaits them.
  *   - With SCENARIO_BOOT, a replica whose disk matches its boot record needs only a majority.
  *
- * With SCENARIO_EXCUSE, one voter can be destroyed and excused. SCENARIO_PLAIN has neither.
+ * With SCENARIO_EXCUSE, one voter can be destroyed and excused. With SCENARIO_STALL, voter 1 replies but acknowledges
+ * nothing, and the others must always be able to commit without it. SCENARIO_PLAIN has none of these.
  *
  * All logs are paths from the root of one tree of entries, so a log is its last entry. Every entry names the
  * absent voters, and counts as an acknowledged command once it is committed. A node that is down or cut off
@@ -42,6 +43,12 @@
 #define BIT(peer) (1 << (peer))
 #define HAS(set, peer) (((set) >> (peer)) & 1)
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+
+#ifdef SCENARIO_STALL
+#define STALLED BIT(1)
+#else
+#define STALLED 0
+#endif
 
 /* The entries. Entry 0 is committed, and is in every log. */
 byte entry_count = 1;
@@ -113,17 +120,26 @@ inline count_acknowledgement(leader, voter) {
     /* Of two committed logs, one is a prefix of the other. */
     assert((committed & ~entry_log[last[leader]]) == 0 || HAS(committed, last[leader]));
     committed = committed | entry_log[last[leader]];
+#ifndef SCENARIO_STALL
     acknowledged_by[leader] = ALL
+#endif
   :: else
   fi
 }
+
+/* An absence waits until the voters that it leaves have committed an entry. The other scenarios check safety without this rule. */
+#if defined(SCENARIO_STALL) && !defined(DEFECT_STALL_IS_IGNORED)
+#define CAN_COMMIT_WITHOUT(set) (SIZE(acknowledged_by[node] & ~(set)) >= MAJORITY)
+#else
+#define CAN_COMMIT_WITHOUT(set) (SIZE(ALL & ~(set)) >= MAJORITY)
+#endif
 
 /* node appends an entry that names the voters of argument as absent. */
 inline propose_entry() {
   if
   :: HAS(leaders, node) && entry_count < ENTRY_COUNT && (argument == absent[last[node]] || (argument & ~CAN_BE_ABSENT) == 0 &&
       /* A change waits for the commit of the previous one, and of an entry of the leader's term. */
-      HAS(committed, last[node]) && entry_term[last[node]] == term[node] && !HAS(argument, node) && SIZE(ALL & ~argument) >= MAJORITY &&
+      HAS(committed, last[node]) && entry_term[last[node]] == term[node] && !HAS(argument, node) && CAN_COMMIT_WITHOUT(argument) &&
       ((argument & absent[last[node]]) == argument || (argument & absent[last[node]]) == absent[last[node]])) ->
     entry_term[entry_count] = term[node];
     entry_length[entry_count] = entry_length[last[node]] + 1;
@@ -133,6 +149,7 @@ inline propose_entry() {
     previous_absent[entry_count] = (argument == absent[last[node]] -> previous_absent[last[node]] : absent[last[node]]);
     last[node] = entry_count;
     entry_count++;
+    assert(SIZE(ALL & ~STALLED & ~UNCOUNTED(last[node])) >= MAJORITY);
     acknowledged_by[node] = 0;
     count_acknowledgement(node, node)
   :: else
@@ -143,7 +160,7 @@ inline propose_entry() {
 inline replicate_log() {
   if
   :: HAS(leaders, node) && entry_term[last[node]] == term[node] && argument != node && IS_RUNNING(argument) &&
-      term[argument] <= term[node] ->
+      !HAS(STALLED, argument) && term[argument] <= term[node] ->
     term[argument] = term[node];
     last[argument] = last[node];
     leaders = leaders & ~BIT(argument);
@@ -157,7 +174,8 @@ inline elect_leader() {
   required = argument;
   for (peer : 0 .. VOTER_COUNT - 1) {
     if
-    :: IS_RUNNING(peer) && term[peer] <= term[node] && !IS_BEFORE(last[node], last[peer]) -> required = required & ~BIT(peer)
+    :: IS_RUNNING(peer) && !HAS(STALLED, peer) && term[peer] <= term[node] && !IS_BEFORE(last[node], last[peer]) ->
+      required = required & ~BIT(peer)
     :: else
     fi
   }

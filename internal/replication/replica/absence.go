@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
@@ -22,7 +23,9 @@ import (
 //   - A recovery omits a voter only if it is absent from the committed membership and from the latest one.
 //
 // The price is that an absent voter cannot replace a present one that fails before the readmission. So a voter that may still
-// be running is recorded only after maxSilence. spec/recovery.pml is the model, and journal/absent-voters.md has the proofs.
+// be running is recorded only after maxSilence. And any voter is recorded only once the others have stored a new entry without it:
+// one that is catching up or has a stalled disk answers probes too, and an absence that cannot commit would still bar its voter.
+// spec/recovery.pml is the model, and journal/absent-voters.md has the proofs.
 
 const (
 	// maxSilence is how long a voter that may be running can be unreachable before it is recorded as absent.
@@ -41,6 +44,12 @@ type probeState struct {
 	// silentIDs is from the peer's last response, which counts until responseEndTick.
 	silentIDs       []uint64
 	responseEndTick int64
+}
+
+// pendingAbsence is a leader's decision to record silentIDs, once the remaining voters have stored the empty entry at position.
+type pendingAbsence struct {
+	silentIDs []uint64
+	position  wire.Position
 }
 
 // listAbsentVoters returns the absent voters of membership, or none while another voter is excused. Every voter then
@@ -83,19 +92,51 @@ func (replica *Replica) isLost(nodeID uint64) bool {
 	if replica.environment.IsExcused(nodeID) || replica.environment.GetRoundTrip(nodeID) >= maxSilence {
 		return true
 	}
-	// The successor of a process that has ended needs a quorum of the others to recover, and that quorum can readmit it.
-	// So an early record costs nothing, unless a stop notice or a boot record would let it recover with fewer.
+	// The successor of a process that has ended needs a quorum of the others to recover, and the quorum that records it can
+	// readmit it. So an early record costs little, unless a stop notice or a boot record would let it recover with fewer.
 	stop := replica.getPeer(nodeID).stop
 	hasNotice := stop != nil && len(stop.isUnrecoveredByNonce) == 0
 	return replica.environment.IsStopped(nodeID) && !hasNotice && replica.bootStore == nil
 }
 
-// tickAbsence makes a leader readmit the absent voters that answer, and otherwise record those that no present voter
+// tickAbsence makes a leader readmit the absent voters that answer, and otherwise prepare to record those that no present voter
 // reaches. One entry never does both, so the voters that are present in two consecutive memberships are a majority.
-// It sends nothing unless a voter is lost or absent.
 func (replica *Replica) tickAbsence() {
-	if replica.tickCount%probeIntervalTicks != 0 || !replica.canChangeAbsence() {
+	if replica.tickCount%probeIntervalTicks != 0 {
 		return
+	}
+	silentIDs, pending := replica.probeVoters(), &replica.pendingAbsence
+	if len(silentIDs) == 0 {
+		*pending = pendingAbsence{}
+	} else if !slices.Equal(silentIDs, pending.silentIDs) || pending.position.Term != replica.hardState.Term {
+		*pending = pendingAbsence{silentIDs, replica.proposeEntry(nil)}
+	}
+}
+
+// flushAbsence proposes the pending absence as soon as the voters that it leaves have shown that they can commit it.
+func (replica *Replica) flushAbsence() {
+	pending := replica.pendingAbsence
+	if pending.position.Term != replica.hardState.Term || !replica.canChangeAbsence() {
+		return
+	}
+	membership, storedCount := replica.getAppliedMembership(), 0
+	absentIDs := mergeNodeIDs(membership.Absent, pending.silentIDs)
+	replica.node.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if membership.HasVoter(nodeID) && !slices.Contains(absentIDs, nodeID) && progress.Match >= pending.position.Index {
+			storedCount++
+		}
+	})
+	if storedCount > len(membership.Voters)/2 {
+		replica.counters.Absences++
+		replica.proposeAbsence(absentIDs)
+	}
+}
+
+// probeVoters returns the lost voters that every other present one has reported as silent. It sends nothing unless a voter
+// is lost or absent.
+func (replica *Replica) probeVoters() (silentIDs []uint64) {
+	if !replica.canChangeAbsence() {
+		return nil
 	}
 	membership := replica.getAppliedMembership()
 	var suspectIDs, reporterIDs []uint64
@@ -112,12 +153,12 @@ func (replica *Replica) tickAbsence() {
 	}
 	if slices.Contains(membership.Absent, replica.nodeID) {
 		replica.readmitVoter(replica.nodeID)
-		return
+		return nil
 	}
 	if len(suspectIDs) == 0 || 1+len(reporterIDs) <= len(membership.Voters)/2 {
-		return
+		return nil
 	}
-	silentIDs := slices.Clone(suspectIDs)
+	silentIDs = slices.Clone(suspectIDs)
 	for _, nodeID := range reporterIDs {
 		replica.send(nodeID, &wire.ProbeRequest{Suspects: suspectIDs})
 		probes := &replica.getPeer(nodeID).probes
@@ -125,10 +166,7 @@ func (replica *Replica) tickAbsence() {
 			return replica.tickCount >= probes.responseEndTick || !slices.Contains(probes.silentIDs, suspectID)
 		})
 	}
-	if len(silentIDs) > 0 {
-		replica.counters.Absences++
-		replica.proposeAbsence(mergeNodeIDs(membership.Absent, silentIDs))
-	}
+	return silentIDs
 }
 
 func (replica *Replica) canChangeAbsence() bool {

@@ -37,8 +37,15 @@ func hasRaftMessage(messages []*wire.Message, messageType raftpb.MessageType) bo
 	})
 }
 
-// newLeaderWithAStoppedVoter returns the leader after node 3 has stopped, and node 2 has reported silentIDs for a second.
+// newLeaderWithAStoppedVoter is newLeaderWithAStalledReporter, after which node 2 acknowledges the log.
 func newLeaderWithAStoppedVoter(t *testing.T, clusterVersion uint32, silentIDs ...uint64) *scriptedGroup {
+	group := newLeaderWithAStalledReporter(t, clusterVersion, silentIDs...)
+	group.acknowledgeLog(2)
+	return group
+}
+
+// newLeaderWithAStalledReporter returns the leader after node 3 has stopped, and node 2 has reported silentIDs for a second.
+func newLeaderWithAStalledReporter(t *testing.T, clusterVersion uint32, silentIDs ...uint64) *scriptedGroup {
 	group := newScriptedGroup(t)
 	group.electReplica()
 	group.clusterVersion, group.stoppedIDs = clusterVersion, []uint64{3}
@@ -73,6 +80,21 @@ func TestAbsenceNeedsVersion4AndEveryOtherVotersReport(t *testing.T) {
 		if absentIDs := group.log.getLatestMembership().Absent; !slices.Equal(absentIDs, testCase.expectedIDs) {
 			t.Errorf("%s: absent voters are %v, expected %v", name, absentIDs, testCase.expectedIDs)
 		}
+	}
+}
+
+func TestAbsenceAwaitsAnEntryThatTheOtherVotersHaveStored(t *testing.T) {
+	group := newLeaderWithAStalledReporter(t, clusterversion.Fourth, 3)
+	if uncountedIDs := group.GetStatus().Uncounted; uncountedIDs != nil {
+		t.Fatalf("voters %v are not counted, although node 2 has acknowledged nothing", uncountedIDs)
+	}
+	// A late acknowledgement of the suspect commits the entry, and shows nothing about the others.
+	if group.acknowledgeLog(3); group.GetStatus().Uncounted != nil || group.hardState.CommitIndex != group.log.getLast().Index {
+		t.Fatalf("status is %+v, expected a committed log and no absence", group.GetStatus())
+	}
+	group.acknowledgeLog(2)
+	if status := group.GetStatus(); !slices.Equal(status.Uncounted, []uint64{3}) || status.Absent != nil {
+		t.Errorf("status is %+v, expected the uncommitted absence of node 3", status)
 	}
 }
 

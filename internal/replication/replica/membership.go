@@ -114,7 +114,7 @@ func (replica *Replica) canProposeMembership() bool {
 }
 
 func (replica *Replica) proposeMembership(changeType raftpb.ConfChangeType, nodeID uint64, membership wire.Membership) {
-	membership.Index = replica.log.getLast().Index + 1
+	membership.Index, replica.pendingAbsence = replica.log.getLast().Index+1, pendingAbsence{}
 	requireSuccess(replica.node.ProposeConfChange(&raftpb.ConfChange{
 		Type: changeType.Enum(), NodeId: new(nodeID), Context: wire.AppendMembership(nil, membership),
 	}))

@@ -174,6 +174,7 @@ func (replica *Replica) setSoftState(state raft.SoftState) {
 	switch {
 	case replica.isLeader() && !wasLeader:
 		replica.resetHandover()
+		replica.awaitedEntries = map[uint64]awaitedEntry{}
 		replica.retention.electionMemoryIndex = replica.log.previous.Index
 		replica.retention.electionDiskIndex = replica.retention.getDiskStart().Index
 	case wasLeader && !replica.isLeader():

@@ -80,6 +80,10 @@ type Replica struct {
 	deferredApply deferredApply
 	changes       []*membershipChange
 
+	// Only a leader uses these. The keys of awaitedEntries are node IDs.
+	pendingAbsence pendingAbsence
+	awaitedEntries map[uint64]awaitedEntry
+
 	// retainedBytes and outageBytes are this replica's parts of retentionTotal.
 	retainedBytes, outageBytes uint64
 	retentionTotal             *RetentionTotal
@@ -214,6 +218,7 @@ func (replica *Replica) Tick() {
 		replica.tickHandover()
 		replica.tickAbsence()
 		replica.tickPromptFollowers()
+		replica.tickAcknowledgements()
 	default:
 		replica.tickElection()
 	}
@@ -272,6 +277,7 @@ func (replica *Replica) Step(message *wire.Message) {
 func (replica *Replica) Flush() {
 	if replica.isLeader() {
 		replica.flushMembership()
+		replica.flushAbsence()
 		replica.flushProposals()
 		replica.flushReads()
 		replica.flushBarriers()

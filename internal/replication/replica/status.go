@@ -42,13 +42,16 @@ type Status struct {
 	GroupID          uint32
 	Role             Role
 	Voters, Learners []uint64
-	// Absent are the voters that take part in no quorum until they are readmitted.
-	Absent []uint64
+	// Absent are the absent voters of the applied membership. Uncounted are the voters that a running replica counts in no
+	// quorum, which an unfinished change can add to those, and an excuse can remove.
+	Absent, Uncounted []uint64
 	// FirstIndex and LastIndex bound the retained log.
 	FirstIndex, LastIndex                      uint64
 	CommitIndex, AppliedIndex, CheckpointIndex uint64
 	// Followers lists the other members in ascending order, on the leader only.
 	Followers []FollowerStatus
+	// AcknowledgementDelays has the time for which a leader has awaited each voter, itself included.
+	AcknowledgementDelays map[uint64]time.Duration
 	// AwaitedPeers lists the voters that a recovering replica has not heard from.
 	AwaitedPeers []uint64
 	// QuorumRoundTrip is the recent round trip to the nearest quorum.
@@ -121,7 +124,13 @@ func (replica *Replica) GetStatus() Status {
 	if replica.recovery != nil && replica.receiver == nil {
 		status.AwaitedPeers = replica.listAwaitedPeers()
 	}
+	for _, nodeID := range membership.Voters {
+		if replica.node != nil && replica.isAbsent(nodeID) {
+			status.Uncounted = append(status.Uncounted, nodeID)
+		}
+	}
 	if replica.isLeader() {
+		status.AcknowledgementDelays = replica.measureAcknowledgementDelays()
 		replica.node.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if nodeID != replica.nodeID {
 				status.Followers = append(status.Followers, FollowerStatus{

@@ -44,7 +44,7 @@ var (
 	replicationSimulation = newTestCheck("the replication simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestReplication",
 		"-seeds=99")
 	outageSimulation = newTestCheck("the outage simulation", "../simulation", `seed \d+ at .*`,
-		"-test.run=^TestReplication.*(Outages|Stalls)", "-test.failfast", "-seeds=600")
+		"-test.run=^TestReplication.*(Outages|Stall)", "-test.failfast", "-seeds=600")
 	mergeSimulation = newTestCheck(
 		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
 	archiveSimulation = newTestCheck(

@@ -206,6 +206,19 @@ func TestReplicationResumesAfterACleanStopWhileANodeIsDown(t *testing.T) {
 	}, "stall/resumed recovery/present_voters recovery/witnessed")
 }
 
+// The voters with stalled disks answer probes, but could not commit the absence of the one that crashes.
+func TestReplicationResumesAfterACrashWhileDisksAreStalled(t *testing.T) {
+	checkSeeds(t, func(seed uint64) simulation.Config {
+		stalledCount := 1 + int(seed%2)
+		stall := simulation.Stall{VoterCount: 2*stalledCount + 1, StalledDiskCount: stalledCount, RestartCount: 1, MustResume: true}
+		config := makeConfig(seed)
+		stall.Delay = time.Duration(rand.New(rand.NewPCG(seed, 1)).Int64N(int64(2 * time.Second)))
+		config.Stall, config.FaultDuration = &stall, stall.GetDuration()
+		config.Workload = &keyValueWorkload{probeTime: stall.GetResumeDeadline() - time.Second}
+		return config
+	}, "stall/resumed recovery/all_voters")
+}
+
 func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeConfig, replicationCounters+`
 		aborted/superseded_false aborted/superseded_true admit/partial

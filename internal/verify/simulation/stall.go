@@ -22,6 +22,8 @@ type Stall struct {
 	// LostDiskCount of the restarted nodes get an old or empty disk. The nodes that stay up have then been cut
 	// off before the first event, so that they lack the last commands.
 	LostDiskCount int
+	// StalledDiskCount of the nodes that stay up complete no sync from before the first event. They still answer messages.
+	StalledDiskCount int
 	// IsSilent makes the nodes that are down refuse no connection.
 	IsSilent                          bool
 	IsClean, IsReboot, HasBootRecords bool
@@ -49,6 +51,9 @@ func (simulation *Simulation) startStall() {
 	}
 	if stall.LostDiskCount > 0 {
 		simulation.Schedule(stallStart/2, func() { simulation.isolateNodes(nodeIDs[len(nodeIDs)-stall.VoterCount/2:], stallStart/2) })
+	}
+	for _, nodeID := range nodeIDs[len(nodeIDs)-stall.StalledDiskCount:] {
+		simulation.Schedule(stallStart/2, func() { simulation.getNode(nodeID).stallDisk(simulation.config.FaultDuration - simulation.now) })
 	}
 	simulation.Schedule(stallStart, func() {
 		for _, nodeID := range downIDs {

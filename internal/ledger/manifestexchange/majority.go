@@ -8,6 +8,7 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
@@ -17,23 +18,19 @@ func IsNodeRevoked(manifest *identity.Manifest, nodeID uint64) bool {
 	return slices.Contains(manifest.Revocations, identity.Revocation{Principal: identity.NewLedgerPrincipal(nodeID).String()})
 }
 
-func selectVoters(group *statev1.GroupPlacement, isSelected func(voter uint64) bool) []uint64 {
-	return slices.DeleteFunc(slices.Clone(group.Voters), func(voter uint64) bool { return !isSelected(voter) })
-}
-
 func listNewlyRevokedVoters(group *statev1.GroupPlacement, current, offered *identity.Manifest) []uint64 {
-	return selectVoters(group, func(voter uint64) bool { return IsNodeRevoked(offered, voter) && !IsNodeRevoked(current, voter) })
+	return placement.SelectHosts(group, func(voter uint64) bool { return IsNodeRevoked(offered, voter) && !IsNodeRevoked(current, voter) })
 }
 
 // CheckMajorities refuses the revocation, by name, of the nodes that a group needs for a majority, because replacing them takes
 // that majority.
 func CheckMajorities(groups []*statev1.GroupPlacement, current, offered *identity.Manifest) error {
 	for _, group := range groups {
-		revoked := selectVoters(group, func(voter uint64) bool { return IsNodeRevoked(offered, voter) })
-		if 2*len(revoked) >= len(group.Voters) && len(listNewlyRevokedVoters(group, current, offered)) > 0 {
+		isRevoked := func(voter uint64) bool { return IsNodeRevoked(offered, voter) }
+		if !placement.KeepsMajority(group, isRevoked) && len(listNewlyRevokedVoters(group, current, offered)) > 0 {
 			return fmt.Errorf("manifest %d revokes every certificate of nodes %v, which leaves %s no majority of its voters %v: "+
 				"revoke their old .crt files instead, or replace the nodes first",
-				offered.Sequence, revoked, sharding.GroupID(group.GroupId), group.Voters)
+				offered.Sequence, placement.SelectHosts(group, isRevoked), sharding.GroupID(group.GroupId), placement.ListHosts(group))
 		}
 	}
 	return nil
@@ -55,11 +52,11 @@ func (exchange *Exchange) checkAvailableMajorities(ctx context.Context, current,
 				return replica.GroupId == group.GroupId && !replica.GetStatus().GetRecovering()
 			})
 		}
-		remaining := selectVoters(group, func(voter uint64) bool { return isAvailable(voter) && !IsNodeRevoked(offered, voter) })
-		if slices.ContainsFunc(revoked, isAvailable) && 2*len(remaining) <= len(group.Voters) {
+		isLost := func(voter uint64) bool { return !isAvailable(voter) || IsNodeRevoked(offered, voter) }
+		if slices.ContainsFunc(revoked, isAvailable) && !placement.KeepsMajority(group, isLost) {
 			return apierror.New(apierror.Conflict, "manifest %d revokes every certificate of nodes %v, which leaves %s only the available "+
 				"voters %v of %v: start or replace the others first, or revoke the old .crt files instead",
-				offered.Sequence, revoked, sharding.GroupID(group.GroupId), remaining, group.Voters)
+				offered.Sequence, revoked, sharding.GroupID(group.GroupId), slices.DeleteFunc(placement.ListHosts(group), isLost), placement.ListHosts(group))
 		}
 	}
 	return nil

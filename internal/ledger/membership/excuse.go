@@ -7,10 +7,13 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -44,15 +47,14 @@ func (manager *Manager) LoadExcuses(path string) {
 
 // ExcuseNode implements LedgerService.ExcuseNode.
 func (manager *Manager) ExcuseNode(ctx context.Context, request *pomonav1.ExcuseNodeRequest) (*pomonav1.ExcuseNodeResponse, error) {
-	lost, found := manager.Placements.FindNode(request.NodeId)
-	if !found {
-		return nil, apierror.New(apierror.NotFound, "node %d is not in the cluster", request.NodeId)
+	nodeIDs := slices.Compact(slices.Sorted(slices.Values(append([]uint64{request.NodeId}, request.NextNodeIds...))))
+	if err := manager.checkNodesLost(ctx, nodeIDs); err != nil {
+		return nil, err
 	}
-	if _, err := manager.describeNode(ctx, lost); err == nil || lost.Id == manager.NodeID {
-		return nil, apierror.New(apierror.InvalidArgument, "node %d answers at %s, expected a node that will never run again",
-			lost.Id, lost.Address)
+	if err := manager.checkMajorities(nodeIDs); err != nil {
+		return nil, err
 	}
-	if err := manager.excuseLocally(ctx, lost.Id); err != nil {
+	if err := manager.excuseLocally(ctx, request.NodeId); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
@@ -60,10 +62,10 @@ func (manager *Manager) ExcuseNode(ctx context.Context, request *pomonav1.Excuse
 	response := &pomonav1.ExcuseNodeResponse{InformedNodeIds: []uint64{manager.NodeID}}
 	var mutex sync.Mutex
 	manager.Router.CallEachPeer(func(peer *router.Peer) {
-		if peer.NodeID == lost.Id {
+		if peer.NodeID == request.NodeId {
 			return
 		}
-		_, err := peer.ExcusePeer(ctx, &peerv1.ExcusePeerRequest{NodeId: lost.Id})
+		_, err := peer.ExcusePeer(ctx, &peerv1.ExcusePeerRequest{NodeId: request.NodeId})
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil {
@@ -82,7 +84,42 @@ func (manager *Manager) ExcusePeer(ctx context.Context, request *peerv1.ExcusePe
 	return &peerv1.ExcusePeerResponse{}, manager.excuseLocally(ctx, request.NodeId)
 }
 
-// excuseLocally refuses an excuse that would leave a group of this node's placement without a majority.
+// checkNodesLost fails if one of nodeIDs is unknown, or answers.
+func (manager *Manager) checkNodesLost(ctx context.Context, nodeIDs []uint64) error {
+	var checks errgroup.Group
+	for _, nodeID := range nodeIDs {
+		lost, found := manager.Placements.FindNode(nodeID)
+		if !found {
+			return apierror.New(apierror.NotFound, "node %d is not in the cluster", nodeID)
+		}
+		checks.Go(func() error {
+			if _, err := manager.describeNode(ctx, lost); err == nil || lost.Id == manager.NodeID {
+				return apierror.New(apierror.InvalidArgument, "node %d answers at %s, expected a node that will never run again",
+					lost.Id, lost.Address)
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
+// checkMajorities fails if the excuse of nodeIDs would leave a group of this node's placement without a majority.
+func (manager *Manager) checkMajorities(nodeIDs []uint64) error {
+	isNamed := func(nodeID uint64) bool { return slices.Contains(nodeIDs, nodeID) }
+	isExcused := func(nodeID uint64) bool { return isNamed(nodeID) || manager.Host.IsExcused(nodeID) }
+	for _, group := range manager.Placements.GetPlacement().Groups {
+		if slices.ContainsFunc(placement.ListHosts(group), isNamed) && !placement.KeepsMajority(group, isExcused) {
+			return apierror.New(apierror.InvalidArgument,
+				"%s has %d voters among the nodes %v at node %d, and those that remain without the excused nodes %v are no majority, "+
+					"so they may lack committed charges: start the other nodes with their disks, or restore the ledger from its archive",
+				sharding.GroupID(group.GroupId), len(group.Voters), placement.ListHosts(group), manager.NodeID,
+				placement.SelectHosts(group, isExcused))
+		}
+	}
+	return nil
+}
+
+// excuseLocally stores an excuse that passes checkMajorities.
 func (manager *Manager) excuseLocally(ctx context.Context, nodeID uint64) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -90,16 +127,8 @@ func (manager *Manager) excuseLocally(ctx context.Context, nodeID uint64) error 
 	excuses := &manager.excuses
 	excuses.mutex.Lock()
 	defer excuses.mutex.Unlock()
-	for _, group := range manager.Placements.GetPlacement().Groups {
-		excusedIDs := slices.DeleteFunc(slices.Clone(group.Voters), func(voterID uint64) bool {
-			return voterID != nodeID && !manager.Host.IsExcused(voterID)
-		})
-		if slices.Contains(excusedIDs, nodeID) && 2*len(excusedIDs) >= len(group.Voters) {
-			return apierror.New(apierror.InvalidArgument,
-				"%s has the voters %v at node %d, and those that remain without the excused nodes %v are no majority, "+
-					"so they may lack committed charges: start the other nodes with their disks, or restore the ledger from its archive",
-				sharding.GroupID(group.GroupId), group.Voters, manager.NodeID, excusedIDs)
-		}
+	if err := manager.checkMajorities([]uint64{nodeID}); err != nil {
+		return err
 	}
 	if slices.Contains(excuses.storedIDs, nodeID) {
 		return nil

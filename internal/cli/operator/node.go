@@ -14,6 +14,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/cli/common"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 )
 
@@ -203,7 +204,7 @@ Fence each node first: destroy it or its keys, so that it never runs again. If i
 waiting replicas have lost data too, committed charges can be lost.
 
 An excuse cannot be undone: every node stores it, and ignores the excused node from then on.
-One that leaves a group without a majority is refused.`,
+One that names a running node, or leaves a group without a majority, is refused.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: app.RunWithSession(func(ctx context.Context, session *common.Session, arguments []string) error {
 			nodeIDs, err := parseAll(arguments, parseNodeID)
@@ -213,13 +214,9 @@ One that leaves a group without a majority is refused.`,
 			if !isFenced {
 				return common.NewUsageError("--fenced is not set; set it to confirm that nodes %v will never run again", nodeIDs)
 			}
-			var response *pomonav1.ExcuseNodeResponse
-			for index, nodeID := range nodeIDs {
-				if response, err = session.ExcuseNode(ctx, &pomonav1.ExcuseNodeRequest{NodeId: nodeID}); err != nil && index > 0 {
-					return fmt.Errorf("nodes %v are excused, but not node %d: %w", nodeIDs[:index], nodeID, err)
-				} else if err != nil {
-					return err
-				}
+			response, err := excuseNodes(ctx, session, nodeIDs)
+			if err != nil {
+				return err
 			}
 			unreachableIDs := slices.DeleteFunc(append([]uint64{}, response.UnreachableNodeIds...),
 				func(nodeID uint64) bool { return slices.Contains(nodeIDs, nodeID) })
@@ -234,4 +231,31 @@ One that leaves a group without a majority is refused.`,
 	}
 	command.Flags().BoolVar(&isFenced, "fenced", false, "confirm that the nodes will never run again")
 	return command
+}
+
+// excuseNodes returns the last response. It checks all of nodeIDs before it excuses the first.
+func excuseNodes(ctx context.Context, session *common.Session, nodeIDs []uint64) (response *pomonav1.ExcuseNodeResponse, err error) {
+	// The node that takes the excuse knows only which nodes answer it.
+	status, err := session.GetStatus(ctx, &pomonav1.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range status.Nodes {
+		if (node.Reachable || node.CutOff) && !node.Excused && slices.Contains(nodeIDs, node.Id) {
+			return nil, fmt.Errorf("node %d answers at %s, expected a node that will never run again", node.Id, node.Address)
+		}
+	}
+	for index, nodeID := range nodeIDs {
+		request := &pomonav1.ExcuseNodeRequest{NodeId: nodeID}
+		// A node of version 4 refuses the field.
+		if status.ClusterVersion >= clusterversion.Fifth {
+			request.NextNodeIds = nodeIDs[index+1:]
+		}
+		if response, err = session.ExcuseNode(ctx, request); err != nil && index > 0 {
+			return nil, fmt.Errorf("nodes %v are excused, but not node %d: %w", nodeIDs[:index], nodeID, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
 }

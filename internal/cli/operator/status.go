@@ -34,12 +34,12 @@ func (app *application) newStatusCommand() *cobra.Command {
 		Long: `Print every ledger node, aggregator, trustee and archive location, and every Raft group's leader,
 replicas and lag in log entries.
 
-The exit code is 1 unless rounds can run: every group has a leader, every decision group has an
-aggregator, every aggregator answers and reaches a quorum of trustees, and every ledger node can
+The exit code is 1 unless rounds can run: every group has a leader and can commit, every decision group
+has an aggregator, every aggregator answers and reaches a quorum of trustees, and every ledger node can
 write an archive location. It is also 1 if a replica has diverged, or a shard has settled no decision for 30 s.
 
-With --wait, every replica must also have recovered and every trustee must be available, so that
-one more server may stop: use it between the steps of a rolling restart. Add --skip-trustees before
+With --wait, every replica must also have recovered and keep up with its leader, and every trustee must
+be available, so that one more server may stop: use it between the steps of a rolling restart. Add --skip-trustees before
 the hospitals have started their trustees, or to restart your own servers while a trustee is down.`,
 		Example: "  pomona status --json\n  pomona status --wait 5m\n  pomona status --wait 5m --skip-trustees",
 		Args:    common.RequireArguments(),
@@ -203,6 +203,8 @@ func formatLag(replica health.Replica) string {
 		return fmt.Sprintf("%d:diverged", replica.NodeID)
 	case replica.IsRecovering:
 		return fmt.Sprintf("%d:recovering", replica.NodeID)
+	case health.IsStalled(replica.WriteDelayMs):
+		return fmt.Sprintf("%d:%d(stalled)", replica.NodeID, *replica.Lag)
 	case replica.IsLeaving:
 		return fmt.Sprintf("%d:%d(leaving)", replica.NodeID, *replica.Lag)
 	case replica.IsLearner:

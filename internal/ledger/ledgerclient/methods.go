@@ -26,18 +26,6 @@ func (client *Client) GetLayout(ctx context.Context, request *pomonav1.GetLayout
 	return callLedger(ctx, client, stub.GetLayout, request, smallCall)
 }
 
-// GetReadiness calls LedgerService.GetReadiness.
-func (client *Client) GetReadiness(
-	ctx context.Context, request *pomonav1.GetReadinessRequest,
-) (*pomonav1.GetReadinessResponse, error) {
-	return callLedger(ctx, client, stub.GetReadiness, request, largeCall)
-}
-
-// GetStatus calls LedgerService.GetStatus.
-func (client *Client) GetStatus(ctx context.Context, request *pomonav1.GetStatusRequest) (*pomonav1.GetStatusResponse, error) {
-	return callLedger(ctx, client, stub.GetStatus, request, largeCall)
-}
-
 // AddDecisionGroups calls LedgerService.AddDecisionGroups.
 func (client *Client) AddDecisionGroups(
 	ctx context.Context, request *pomonav1.AddDecisionGroupsRequest,

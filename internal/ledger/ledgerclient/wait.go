@@ -20,6 +20,9 @@ const (
 	statusIntervalPerNode = 10 * time.Millisecond
 )
 
+// maxRecoveredWriteDelay is the write delay above which a quorum should not have to depend on a replica.
+const maxRecoveredWriteDelay = 3 * time.Second
+
 // WaitForStatus polls the status until check returns nil. When ctx ends first, it
 // returns the last status, which may be nil, and the last error of check or of the call.
 func WaitForStatus(
@@ -46,7 +49,7 @@ func WaitForStatus(
 }
 
 // CheckRecovered returns nil if every group has a leader and all of its replicas
-// answer, have recovered and count in its quorums, so that one more node may stop.
+// answer, have recovered, count in its quorums and store its entries, so that one more node may stop.
 func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 	for _, group := range status.Groups {
 		for _, replica := range group.Replicas {
@@ -69,6 +72,12 @@ func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 		for _, replica := range group.Replicas {
 			if len(replica.AbsentNodeIds) > 0 {
 				return fmt.Errorf("%s has not readmitted nodes %v", sharding.MakeGroupID(group.Kind, group.Index), replica.AbsentNodeIds)
+			}
+		}
+		for _, replica := range group.Replicas {
+			if delay := time.Duration(replica.WriteDelayMs) * time.Millisecond; delay > maxRecoveredWriteDelay {
+				return fmt.Errorf("the replica of %s on node %d takes %v to store an entry",
+					sharding.MakeGroupID(group.Kind, group.Index), replica.NodeId, delay.Round(time.Second))
 			}
 		}
 	}

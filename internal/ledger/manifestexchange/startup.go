@@ -42,11 +42,9 @@ func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
 		}
 		switch path, refusal := request.URL.Path, exchange.refusal.Load(); {
 		case path == pomonav1connect.LedgerServiceGetManifestProcedure:
-			if exchange.isIsolated.Load() || refusal != nil {
-				ledgerclient.MarkIsolated(writer.Header(), ledgerclient.IsolatedFromAllGroups)
-			} else if exchange.isIsolatedFromCatalog.Load() {
-				ledgerclient.MarkIsolated(writer.Header(), ledgerclient.IsolatedFromCatalog)
-			}
+			exchange.markIsolation(writer.Header(), refusal != nil)
+		case path == pomonav1connect.LedgerServiceGetReadinessProcedure && refusal == nil:
+			exchange.markIsolation(writer.Header(), false)
 		case refusal != nil && *refusal == unverifiedRefusal && isRecoveryCall(request):
 		case refusal != nil && path != pomonav1connect.LedgerServicePublishManifestProcedure:
 			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "node %d does not serve: %s", exchange.nodeID, *refusal))
@@ -54,6 +52,14 @@ func (exchange *Exchange) WrapHandler(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+func (exchange *Exchange) markIsolation(header http.Header, isRefusing bool) {
+	if exchange.isIsolated.Load() || isRefusing {
+		ledgerclient.MarkIsolated(header, ledgerclient.IsolatedFromAllGroups)
+	} else if exchange.isIsolatedFromCatalog.Load() {
+		ledgerclient.MarkIsolated(header, ledgerclient.IsolatedFromCatalog)
+	}
 }
 
 // isRecoveryCall reports whether request is one with which the operator finds and excuses a lost node.

@@ -95,11 +95,12 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 	}
 	response.Version, response.Callers = clusterversion.Current, router.options.Callers.ListServers()
 	response.ShedWork, response.Archive = router.options.Admission.ListShedWork(), router.options.Archiver.GetStatus()
+	syncLatencyMs := uint64(router.options.Host.GetSyncLatency().Milliseconds())
 	for _, status := range router.options.Host.ListStatuses() {
 		if status.Role == replication.RoleRemoved {
 			continue
 		}
-		response.Replicas = append(response.Replicas, &peerv1.Replica{GroupId: status.GroupID, Status: &pomonav1.ReplicaStatus{
+		replica := &peerv1.Replica{GroupId: status.GroupID, AcknowledgementDelaysMs: map[uint64]uint64{}, Status: &pomonav1.ReplicaStatus{
 			NodeId:         router.options.NodeID,
 			Reachable:      true,
 			Learner:        status.Role == replication.RoleLearner,
@@ -107,8 +108,13 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 			Diverged:       status.Role == replication.RoleDiverged,
 			AppliedIndex:   status.AppliedIndex,
 			AwaitedNodeIds: status.AwaitedPeers,
-			AbsentNodeIds:  status.Absent,
-		}})
+			AbsentNodeIds:  status.Uncounted,
+			WriteDelayMs:   syncLatencyMs,
+		}}
+		for nodeID, delay := range status.AcknowledgementDelays {
+			replica.AcknowledgementDelaysMs[nodeID] = uint64(delay.Milliseconds())
+		}
+		response.Replicas = append(response.Replicas, replica)
 	}
 	return response, nil
 }

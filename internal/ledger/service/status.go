@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
 )
 
 // surveyTimeout bounds a call that asks every node, and reports those that do not answer.
@@ -59,6 +60,7 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	response.ClusterVersion, response.ServerVersions = clusterversion.Normalize(current.ClusterVersion), mergeServerVersions(descriptions)
 	response.Ledger = service.manifests.DescribeLedger()
 	response.Ready = response.ClusterVersion >= clusterversion.MinCompatible && response.Ledger.Refusal == ""
+	acknowledgementDelays := make([]map[uint64]uint64, len(ids))
 	for _, node := range service.members.Placements.ListNodes() {
 		description, isReachable := descriptions[node.Id]
 		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{
@@ -68,6 +70,10 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 		for _, replica := range description.GetReplicas() {
 			if index, found := slices.BinarySearch(ids, sharding.GroupID(replica.GroupId)); found {
 				response.Groups[index].Replicas = append(response.Groups[index].Replicas, replica.Status)
+				// The status names the leader that confirmed its query, which a deposed one cannot.
+				if node.Id == response.Groups[index].LeaderNodeId {
+					acknowledgementDelays[index] = replica.AcknowledgementDelaysMs
+				}
 			}
 		}
 	}
@@ -83,12 +89,27 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 			replica.Leaving = !slices.Contains(placed.GetVoters(), replica.NodeId)
 		}
 		slices.SortFunc(group.Replicas, func(a, b *pomonav1.ReplicaStatus) int { return cmp.Compare(a.NodeId, b.NodeId) })
+		addWriteDelays(group, acknowledgementDelays[index])
 		needsAggregator := group.Kind == pomonav1.GroupKind_GROUP_KIND_DECISION && !response.Ledger.IsRehearsal
-		if group.LeaderNodeId == 0 || (needsAggregator && len(group.Aggregators) == 0) {
+		if group.LeaderNodeId == 0 || health.IsStalled(group.CommitDelayMs) || (needsAggregator && len(group.Aggregators) == 0) {
 			response.Ready = false
 		}
 	}
 	return response, slices.Concat(holdersByGroup...)
+}
+
+// addWriteDelays adds the leader's delays, which are by voter, to those of group's replicas, and derives that of a commit.
+func addWriteDelays(group *pomonav1.GroupStatus, acknowledgementDelaysMs map[uint64]uint64) {
+	var voterDelaysMs []uint64
+	for _, replica := range group.Replicas {
+		if delayMs, isVoter := acknowledgementDelaysMs[replica.NodeId]; isVoter {
+			replica.WriteDelayMs = max(replica.WriteDelayMs, delayMs)
+			voterDelaysMs = append(voterDelaysMs, replica.WriteDelayMs)
+		}
+	}
+	if slices.Sort(voterDelaysMs); len(voterDelaysMs) > 0 {
+		group.CommitDelayMs = voterDelaysMs[len(voterDelaysMs)/2]
+	}
 }
 
 // UpdateNodes implements LedgerService.

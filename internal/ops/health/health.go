@@ -49,6 +49,8 @@ type Node struct {
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
 	IsExcused    bool   `json:"excused,omitempty"`
+	// IsCutOff is set for an unreachable node that runs.
+	IsCutOff bool `json:"cut_off,omitempty"`
 }
 
 // Group is one Raft group.
@@ -63,6 +65,8 @@ type Group struct {
 	OldestReservationAgeMs uint64    `json:"oldest_reservation_age_ms"`
 	UnsettledDecisionCount uint64    `json:"unsettled_decision_count"`
 	Aggregators            []string  `json:"aggregators,omitempty"`
+	// CommitDelayMs is the least WriteDelayMs within which a majority of the voters are.
+	CommitDelayMs uint64 `json:"commit_delay_ms"`
 }
 
 // Two of the values of Group.Kind. The third is "catalog".
@@ -83,6 +87,8 @@ type Replica struct {
 	AbsentNodeIDs []uint64 `json:"absent_node_ids,omitempty"`
 	IsLeaving     bool     `json:"leaving"`
 	AppliedIndex  uint64   `json:"applied_index"`
+	// WriteDelayMs is how long the replica's disk or its leader has waited for it to store an entry.
+	WriteDelayMs uint64 `json:"write_delay_ms"`
 	// Lag is the number of log entries behind the group's newest replica, or nil if unreachable.
 	Lag *uint64 `json:"lag"`
 }
@@ -119,6 +125,9 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 		}
 		if group.LeaderNodeID == 0 {
 			report.addRoundProblem("%s has no leader", group.Name)
+		} else if IsStalled(group.CommitDelayMs) {
+			report.addRoundProblem("%s cannot commit: it waits for the ledger nodes %s to store its entries",
+				group.Name, formatNodeIDs(group.listNodes(func(replica Replica) bool { return IsStalled(replica.WriteDelayMs) })))
 		} else if group.Kind == KindDecision && len(group.Aggregators) == 0 && !status.GetLedger().GetIsRehearsal() {
 			report.addRoundProblem("%s has no aggregator", group.Name)
 		}
@@ -139,11 +148,13 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 				replicaCounts[node.GetId()],
 				leaderCounts[node.GetId()],
 				node.GetExcused(),
+				node.GetCutOff(),
 			},
 		)
 		report.addShedWork(fmt.Sprintf("Ledger node %d", node.GetId()), node.GetShedWork())
 	}
 	report.addOutages()
+	report.addStalledNodes()
 	report.addGroupAddition(status.GetGroupAddition())
 	report.addArchive(status)
 	report.addLedgerZones()
@@ -179,6 +190,7 @@ func newGroup(status *pomonav1.GroupStatus) Group {
 		OldestReservationAgeMs: status.GetOldestReservationAgeMs(),
 		UnsettledDecisionCount: status.GetUnsettledDecisionCount(),
 		Aggregators:            status.GetAggregators(),
+		CommitDelayMs:          status.GetCommitDelayMs(),
 	}
 	var newestIndex uint64
 	for _, replica := range status.GetReplicas() {
@@ -193,7 +205,7 @@ func newGroup(status *pomonav1.GroupStatus) Group {
 			NodeID: replica.GetNodeId(), IsReachable: replica.GetReachable(), IsLearner: replica.GetLearner(),
 			IsRecovering: replica.GetRecovering(), IsDiverged: replica.GetDiverged(), IsLeaving: replica.GetLeaving(),
 			AwaitedNodeIDs: replica.GetAwaitedNodeIds(), AbsentNodeIDs: replica.GetAbsentNodeIds(),
-			AppliedIndex: replica.GetAppliedIndex(), Lag: lag,
+			AppliedIndex: replica.GetAppliedIndex(), WriteDelayMs: replica.GetWriteDelayMs(), Lag: lag,
 		})
 	}
 	return group

@@ -91,6 +91,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Backup and restore](backup-and-restore.md), the design of versions 2 and 3
 - [Writing the archive](archive-writer.md)
 - [Restore by replay](restore-by-replay.md)
+- [What a failed read of the archive means, and where its log ends](archive-read-results.md)
 - [What version 4 added to the cost of a round](archive-cost.md)
 - [A model of the archive's waits and the fence](archive-model.md)
 - [One ledger: its ID is in the manifest, and callers keep nothing](one-ledger.md)

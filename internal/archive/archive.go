@@ -81,6 +81,8 @@ type Archive struct {
 	// Epoch is the ID of the restore that began the epoch, or empty for the first.
 	Epoch     string
 	Locations []Location
+	// IsFenced states that a restore has ended the epoch, so that nothing of it is pruned any more.
+	IsFenced bool
 }
 
 // SelectLocation returns the part of archive that is in location.
@@ -116,6 +118,10 @@ func (collection collection) formatName(baseName string) string {
 
 func (location Location) listNames(ctx context.Context, collection collection) ([]string, error) {
 	names, err := location.Store.ListObjects(ctx, collection.name, collection.pattern)
+	if errors.Is(err, fs.ErrNotExist) {
+		// An absent collection is empty. No caller may take the failure of a listing for the absence of an object.
+		err = fmt.Errorf("list %s: %s", collection.name, err.Error())
+	}
 	return names, location.wrapError(err)
 }
 
@@ -131,48 +137,6 @@ func (archive Archive) listNames(ctx context.Context, collection collection) ([]
 	}
 	err := listings.Wait()
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(namesByLocation...)))), err
-}
-
-// readAnyCopy returns the first result of read that is no error. Its error matches [fs.ErrNotExist] only if every
-// location's does.
-func readAnyCopy[Value any](archive Archive, read func(Location) (Value, error)) (value Value, err error) {
-	var absences, failures []error
-	for _, location := range archive.Locations {
-		if value, err = read(location); err == nil {
-			return value, nil
-		} else if errors.Is(err, fs.ErrNotExist) {
-			absences = append(absences, location.wrapError(err))
-		} else {
-			failures = append(failures, location.wrapError(err))
-		}
-	}
-	return value, cmp.Or(errors.Join(failures...), errors.Join(absences...), fs.ErrNotExist)
-}
-
-// readContent returns what follows the version byte in any intact copy of an object.
-func (archive Archive) readContent(ctx context.Context, name string) ([]byte, error) {
-	content, err := readAnyCopy(archive, func(location Location) ([]byte, error) {
-		object, err := location.Store.GetObject(ctx, name)
-		if err != nil {
-			return nil, err
-		}
-		return archive.Key.OpenObject(name, object)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if len(content) == 0 || content[0] != formatVersion {
-		return nil, fmt.Errorf("object %s has format version %v, and this release reads %d", name, content[:min(1, len(content))], formatVersion)
-	}
-	return content[1:], nil
-}
-
-func (archive Archive) readMessage(ctx context.Context, name string, message proto.Message) error {
-	content, err := archive.readContent(ctx, name)
-	if err == nil && proto.Unmarshal(content, message) != nil {
-		return fmt.Errorf("object %s %w: its message is malformed", name, repository.ErrCorrupt)
-	}
-	return err
 }
 
 // newContent returns the version byte, with room for a message and its seal. Growing would copy a model twice.

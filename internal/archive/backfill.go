@@ -69,10 +69,11 @@ func (archive Archive) listMissingNames(ctx context.Context, target Location, co
 func (archive Archive) copyObjects(ctx context.Context, target Location, collection collection, baseNames []string) error {
 	var damage error
 	var recordDamage sync.Once
+	reader := archive.newReader(collection)
 	if err := runForEachName(ctx, baseNames, func(ctx context.Context, baseName string) error {
 		name := collection.formatName(baseName)
 		object, err := readAnyCopy(archive, func(location Location) ([]byte, error) {
-			object, err := location.Store.GetObject(ctx, name)
+			object, err := reader.readCopy(ctx, location, baseName)
 			if err == nil {
 				_, err = archive.Key.DecryptObject(name, object)
 			}

@@ -1,17 +1,20 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/identity"
 )
 
 // The control collection is small and holds all that a writer checks, so that a check is one listing. A listing, unlike
@@ -58,10 +61,37 @@ func (archive Archive) WriteMarker(ctx context.Context, locationID uint64) error
 	return archive.writeMessage(ctx, controlCollection.formatName(formatMarkerName(archive.Epoch, locationID)), &pomonav1.ArchiveLocation{})
 }
 
-// CheckKey fails unless the key opens the marker locationID, and so is the one that the other nodes use.
+// CheckKey fails unless the key opens the marker locationID, and so is the one that the other nodes use. If the marker is
+// damaged, the epoch's oldest record proves the key.
 func (archive Archive) CheckKey(ctx context.Context, locationID uint64) error {
-	_, err := archive.readContent(ctx, controlCollection.formatName(formatMarkerName(archive.Epoch, locationID)))
+	reader := archive.newReader(controlCollection)
+	_, err := reader.readContent(ctx, formatMarkerName(archive.Epoch, locationID))
+	if !errors.Is(err, repository.ErrCorrupt) && !errors.Is(err, ErrUnreadable) {
+		return err
+	}
+	names, _ := archive.listNames(ctx, controlCollection)
+	for _, name := range names {
+		if epoch, _, isRecord := parseRecordName(name); isRecord && epoch == archive.Epoch {
+			if _, recordErr := reader.readContent(ctx, name); recordErr == nil {
+				return nil
+			}
+			break
+		}
+	}
 	return err
+}
+
+// RepairMarker replaces a damaged marker in location. It never writes a missing one, whose absence reveals an unmounted
+// directory. It must not run beside [Location.DeleteMarker].
+func (archive Archive) RepairMarker(ctx context.Context, location Location, locationID uint64) error {
+	archive = archive.SelectLocation(location)
+	_, err := archive.newReader(controlCollection).readContent(ctx, formatMarkerName(archive.Epoch, locationID))
+	if !errors.Is(err, repository.ErrCorrupt) && !errors.Is(err, ErrUnreadable) {
+		return err
+	} else if err := cmp.Or(archive.CheckKey(ctx, locationID), location.CheckWritable(ctx, archive.Epoch, locationID)); err != nil {
+		return err
+	}
+	return archive.WriteMarker(ctx, locationID)
 }
 
 // DeleteMarker makes every later [Location.CheckWritable] of locationID fail.
@@ -89,11 +119,16 @@ func (archive Archive) RepairRecord(ctx context.Context, location Location, reco
 		if !strings.HasPrefix(name, prefix) || strings.SplitN(name, ".", 4)[3] != formatEpoch(record.Epoch) {
 			continue
 		}
-		switch err := archive.readMessage(ctx, controlCollection.formatName(name), &statev1.ArchiveRecord{}); {
+		switch err := archive.newReader(controlCollection).readMessage(ctx, name, &statev1.ArchiveRecord{}); {
 		case err == nil:
 			isIntact = true
 		case errors.Is(err, repository.ErrCorrupt):
 			damagedNames = append(damagedNames, name)
+		case errors.Is(err, ErrUnreadable):
+			if err := archive.writeMessage(ctx, controlCollection.formatName(name), record); err != nil {
+				return err
+			}
+			isIntact = true
 		default:
 			return err
 		}
@@ -111,35 +146,81 @@ type Control struct {
 	// Records has the newest record of each epoch. If several changes have competed for one version, it lists the
 	// locations of all, because any of them can have been committed.
 	Records map[string]*statev1.ArchiveRecord
+	// DamagedRecords are the records of an epoch's highest version that are damaged or unreadable. Unless another one
+	// has that version, Records lacks the epoch.
+	DamagedRecords []DamagedRecord
 	// FencedEpochs is sorted.
 	FencedEpochs []string
+
+	names []string
 }
 
-// ReadControl fails if the newest record of an epoch cannot be read.
-func (location Location) ReadControl(ctx context.Context, key *repository.Key) (Control, error) {
-	control := Control{Records: map[string]*statev1.ArchiveRecord{}}
-	names, err := location.listNames(ctx, controlCollection)
-	if err != nil {
+// DamagedRecord has what the name of a record shows.
+type DamagedRecord struct {
+	Epoch   string
+	Version uint64
+	Err     error
+}
+
+// parseRecordName takes a base name of controlCollection.
+func parseRecordName(name string) (epoch string, version uint64, isRecord bool) {
+	fields := strings.SplitN(name, ".", 4)
+	if fields[0] != "record" {
+		return "", 0, false
+	}
+	version, _ = strconv.ParseUint(fields[1], 10, 64)
+	return parseEpoch(fields[3]), version, true
+}
+
+// ReadControl reads the newest record of each epoch. If there are some, and key opens none, it fails with a valid result.
+func (location Location) ReadControl(ctx context.Context, key *repository.Key) (control Control, err error) {
+	control.Records = map[string]*statev1.ArchiveRecord{}
+	if control.names, err = location.listNames(ctx, controlCollection); err != nil {
 		return control, err
 	}
-	newestVersions := map[string]string{}
-	for _, name := range slices.Backward(names) {
+	reader, newestVersions := Archive{Key: key}.SelectLocation(location).newReader(controlCollection), map[string]uint64{}
+	for _, name := range slices.Backward(control.names) {
 		if epochName, isFence := strings.CutPrefix(name, fencePrefix); isFence {
 			control.FencedEpochs = append(control.FencedEpochs, parseEpoch(epochName))
 		}
-		fields := strings.SplitN(name, ".", 4)
-		if fields[0] != "record" || fields[1] < newestVersions[fields[3]] {
+		epoch, version, isRecord := parseRecordName(name)
+		if !isRecord || version < newestVersions[epoch] {
 			continue
 		}
-		newestVersions[fields[3]] = fields[1]
+		newestVersions[epoch] = version
 		record := &statev1.ArchiveRecord{}
-		if err := (Archive{Key: key}).SelectLocation(location).readMessage(ctx, controlCollection.formatName(name), record); err != nil {
-			return control, err
+		switch err := reader.readMessage(ctx, name, record); {
+		case err == nil:
+			control.Records[epoch] = mergeRecords(control.Records[epoch], record)
+		case ctx.Err() == nil && (repository.IsDamage(err) || errors.Is(err, ErrUnreadable)):
+			control.DamagedRecords = append(control.DamagedRecords, DamagedRecord{epoch, version, err})
+		default:
+			return Control{}, err
 		}
-		control.Records[record.Epoch] = mergeRecords(control.Records[record.Epoch], record)
 	}
 	slices.Sort(control.FencedEpochs)
+	if len(control.Records) == 0 && len(control.DamagedRecords) > 0 {
+		return control, control.DamagedRecords[0].Err
+	}
 	return control, nil
+}
+
+// checkMember returns nil if the location of control is listed, which is a location of record. err is that of
+// [Location.ReadControl].
+func (control Control) checkMember(record *statev1.ArchiveRecord, listed *pomonav1.ArchiveLocation, err error) error {
+	hasDamagedCopy := slices.ContainsFunc(control.DamagedRecords, func(damaged DamagedRecord) bool { return damaged.Epoch == record.Epoch })
+	// Without an intact record, only a random part of a name tells this ledger's location from another's.
+	hasUniqueName := record.Epoch != "" || slices.Contains(control.names, formatMarkerName(record.Epoch, listed.Id))
+	for _, own := range control.Records {
+		if own.LedgerId != record.LedgerId {
+			return fmt.Errorf("archive location %s belongs to ledger %s, expected ledger %s", listed.Name,
+				identity.LedgerID(own.LedgerId), identity.LedgerID(record.LedgerId))
+		}
+	}
+	if control.Records[record.Epoch] != nil || hasDamagedCopy && (err == nil || hasUniqueName) {
+		return nil
+	}
+	return cmp.Or(err, Location{Name: listed.Name}.wrapError(ErrNoMarker))
 }
 
 // mergeRecords returns the newer of two records of one epoch, and may modify it. Either may be nil.
@@ -171,27 +252,28 @@ func FindLocation(settings *pomonav1.ArchiveSettings, name string) *pomonav1.Arc
 type Discovery struct {
 	// Record is the epoch's newest record, or nil if no location has one.
 	Record *statev1.ArchiveRecord
-	// Locations are those of Record that have a record of the epoch.
+	// Locations are those of Record that have a record of the epoch, which may be damaged.
 	Locations []Location
 	// Failures has the error of each other location of Record, by name.
 	Failures map[string]error
 }
 
 // DiscoverLocations follows the records of epoch from the known locations to all others, which it opens with openStore.
+// The first record that it reads selects the ledger.
 // A restore must fence the result and then discover again, until nothing changes: a ledger adds no location once one
 // of its own is fenced.
 func DiscoverLocations(
 	ctx context.Context, key *repository.Key, epoch string, known []Location, openStore func(name string) (objectstore.Store, error),
 ) Discovery {
 	discovery, stores, errs := Discovery{Failures: map[string]error{}}, map[string]objectstore.Store{}, map[string]error{}
+	controls := map[string]Control{}
 	for pending := slices.Clone(known); len(pending) > 0; pending = pending[1:] {
 		location := pending[0]
 		control, err := location.ReadControl(ctx, key)
-		if err == nil && control.Records[epoch] == nil {
-			err = location.wrapError(ErrNoMarker)
+		stores[location.Name], controls[location.Name], errs[location.Name] = location.Store, control, err
+		if record := control.Records[epoch]; discovery.Record == nil || discovery.Record.LedgerId == record.GetLedgerId() {
+			discovery.Record = mergeRecords(discovery.Record, record)
 		}
-		stores[location.Name], errs[location.Name] = location.Store, err
-		discovery.Record = mergeRecords(discovery.Record, control.Records[epoch])
 		for _, listed := range discovery.Record.GetSettings().GetLocations() {
 			if _, isVisited := errs[listed.Name]; isVisited || slices.ContainsFunc(pending, func(other Location) bool { return other.Name == listed.Name }) {
 				continue
@@ -203,7 +285,7 @@ func DiscoverLocations(
 		}
 	}
 	for _, listed := range discovery.Record.GetSettings().GetLocations() {
-		if err := errs[listed.Name]; err != nil {
+		if err := controls[listed.Name].checkMember(discovery.Record, listed, errs[listed.Name]); err != nil {
 			discovery.Failures[listed.Name] = err
 		} else {
 			discovery.Locations = append(discovery.Locations, Location{listed.Name, stores[listed.Name]})

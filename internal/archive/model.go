@@ -138,25 +138,53 @@ func (archive Archive) ListModelVersions(ctx context.Context, study string) (ver
 	return versions, err
 }
 
-// ReadModel joins any intact copies of a model's parts. Its release need not be in the archived log.
-func (archive Archive) ReadModel(ctx context.Context, study string, version uint64) (*statev1.ArchivedModel, error) {
-	baseName := formatModelName(study, version)
-	model, err := archive.readModelParts(ctx, archive.getModels().formatName(baseName))
-	if repository.IsDamage(err) {
-		return archive.readModelParts(ctx, archive.getPinnedModels().formatName(baseName))
-	}
-	return model, err
+// ModelReader reads the models that existed before it was created. It is safe for concurrent use.
+type ModelReader struct{ latest, pinned collectionReader }
+
+// NewModelReader returns a reader that lists each location once for all the versions that it lacks.
+func (archive Archive) NewModelReader() ModelReader {
+	return ModelReader{archive.newReader(archive.getModels()), archive.newReader(archive.getPinnedModels())}
 }
 
-func (archive Archive) readModelParts(ctx context.Context, name string) (*statev1.ArchivedModel, error) {
+// ReadModel is [ModelReader.ReadModel] for one version.
+func (archive Archive) ReadModel(ctx context.Context, study string, version uint64) (*statev1.ArchivedModel, error) {
+	return archive.NewModelReader().ReadModel(ctx, study, version)
+}
+
+// ReadModel joins any intact copies of a model's parts. Its release need not be in the archived log.
+func (reader ModelReader) ReadModel(ctx context.Context, study string, version uint64) (*statev1.ArchivedModel, error) {
+	baseName := formatModelName(study, version)
+	model, latestErr := reader.latest.readModelParts(ctx, baseName)
+	if latestErr == nil {
+		return model, nil
+	}
+	model, err := reader.pinned.readModelParts(ctx, baseName)
+	switch {
+	case err == nil:
+		return model, nil
+	case errors.Is(err, errMissingPart):
+		// Pruning deletes a pinned version only once the snapshots have it.
+		err = fmt.Errorf("model %s %w: %s", reader.pinned.collection.formatName(baseName), repository.ErrCorrupt, err.Error())
+	}
+	if errors.Is(err, fs.ErrNotExist) || !repository.IsDamage(latestErr) {
+		return nil, latestErr
+	}
+	return nil, err
+}
+
+var errMissingPart = errors.New("a part is missing")
+
+func (reader collectionReader) readModelParts(ctx context.Context, baseName string) (*statev1.ArchivedModel, error) {
 	model := &statev1.ArchivedModel{}
-	if err := archive.readMessage(ctx, name, model); err != nil || model.PartCount == 0 {
+	if err := reader.readMessage(ctx, baseName, model); err != nil || model.PartCount == 0 {
 		return model, err
 	}
 	weights, optimizerState := make([]byte, 0, model.Metadata.GetSizeBytes()), []byte(nil)
 	for partIndex := range model.PartCount {
 		part := &statev1.ArchivedModel{}
-		if err := archive.readMessage(ctx, formatPartName(name, partIndex), part); err != nil {
+		if err := reader.readMessage(ctx, formatPartName(baseName, partIndex), part); errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %w", errMissingPart, err)
+		} else if err != nil {
 			return nil, err
 		}
 		weights, optimizerState = append(weights, part.Weights...), append(optimizerState, part.OptimizerState...)

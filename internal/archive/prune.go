@@ -101,14 +101,14 @@ func (archive Archive) pruneSegments(ctx context.Context, oldestIndexes map[uint
 	if err != nil {
 		return err
 	}
-	isFinished := map[string]bool{}
+	reader, isFinished := archive.newReader(archive.getSegments()), map[string]bool{}
 	var obsoleteNames []string
 	for _, name := range names[:max(0, len(names)-1)] {
 		timeUnixMs, writerID, _ := SegmentName(name).parse()
 		if isFinished[writerID] {
 			continue
 		}
-		switch segment, err := archive.ReadSegment(ctx, SegmentName(name)); {
+		switch segment, err := reader.readSegment(ctx, name); {
 		case err == nil:
 			isFinished[writerID] = slices.ContainsFunc(segment.Runs, func(run Run) bool {
 				return len(run.Entries) > 0 && run.GetLastIndex() > oldestIndexes[run.GroupID]

@@ -14,8 +14,12 @@ import (
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 )
 
-// queuedRunCount bounds the runs that wait for one group's state machine.
-const queuedRunCount = 64
+const (
+	// queuedRunCount bounds the runs that wait for one group's state machine.
+	queuedRunCount = 64
+	// maxNamedCount bounds the unreadable segments that one error names.
+	maxNamedCount = 20
+)
 
 // ErrIncomplete reports that the archive has held more of the log than can be read.
 var ErrIncomplete = errors.New("the archived log is incomplete")
@@ -92,7 +96,8 @@ func (replay *groupReplay) addRun(run timedRun, apply func(Entry) error) error {
 //
 // An error that matches [ErrIncomplete] comes with valid ends. Entries after a gap are no hole unless a later segment or
 // snapshot shows that the archive could restore them: a leader that has lost entries writes on, and answers no waiting
-// call until its snapshot is complete.
+// call until its snapshot is complete. If a segment that may have the missing entries is unreadable, the error matches
+// [ErrUnreadable] instead.
 func (archive Archive) ReplayLog(
 	ctx context.Context, afterIndexes map[uint32]uint64, apply func(groupID uint32, entry Entry) error,
 ) (map[uint32]LogEnd, error) {
@@ -117,7 +122,7 @@ func (archive Archive) ReplayLog(
 			return nil
 		})
 	}
-	problems, readErr := archive.readSegments(ctx, func(segment Segment) {
+	unread, readErr := archive.readSegments(ctx, func(segment Segment) {
 		for _, run := range segment.Runs {
 			if replay := replays[run.GroupID]; replay != nil {
 				select {
@@ -133,7 +138,7 @@ func (archive Archive) ReplayLog(
 	if err := cmp.Or(running.Wait(), readErr); err != nil {
 		return nil, err
 	}
-	ends := map[uint32]LogEnd{}
+	ends, problems := map[uint32]LogEnd{}, unread.last
 	for _, groupID := range slices.Sorted(maps.Keys(replays)) {
 		end := replays[groupID].end
 		if end.KnownIndex > end.Index {
@@ -143,19 +148,37 @@ func (archive Archive) ReplayLog(
 		end.KnownIndex = max(end.KnownIndex, end.Index)
 		ends[groupID] = end
 	}
-	if len(problems) > 0 {
+	if len(problems) > 0 && len(unread.unreadable) > 0 {
+		return nil, errors.Join(unread.unreadable[:min(len(unread.unreadable), maxNamedCount)]...)
+	} else if len(problems) > 0 {
 		return ends, fmt.Errorf("%w: %w", ErrIncomplete, errors.Join(problems...))
 	}
 	return ends, nil
 }
 
-// readSegments passes each readable segment to visit, in order of name. damage has the error of each damaged segment
-// that no readable one of the same writer follows. Any other damaged segment is harmless, or shows as a hole.
-func (archive Archive) readSegments(ctx context.Context, visit func(Segment)) (damage []error, err error) {
+// unreadSegments has the errors of the listed segments that were neither read nor pruned.
+type unreadSegments struct {
+	// last are those that no readable segment of the same writer follows. Any other is harmless, or shows as a hole.
+	last []error
+	// unreadable are all that match [ErrUnreadable].
+	unreadable []error
+}
+
+// readSegments passes each readable segment to visit, in order of name.
+//
+// A listing is no consistent cut: of two segments that are written meanwhile, it can have only the later one. So a segment
+// of a running ledger shows a hole only if an earlier listing has it too.
+func (archive Archive) readSegments(ctx context.Context, visit func(Segment)) (unread unreadSegments, err error) {
+	earlierNames, err := archive.listNames(ctx, archive.getSegments())
+	if err != nil {
+		return unread, err
+	}
 	names, err := archive.listNames(ctx, archive.getSegments())
 	if err != nil {
-		return nil, err
+		return unread, err
 	}
+	names = slices.Compact(slices.Sorted(slices.Values(append(names, earlierNames...))))
+	reader := archive.newReader(archive.getSegments())
 	type segmentRead struct {
 		segment Segment
 		err     error
@@ -163,7 +186,7 @@ func (archive Archive) readSegments(ctx context.Context, visit func(Segment)) (d
 	startRead := func(name string) <-chan segmentRead {
 		result := make(chan segmentRead, 1)
 		go func() {
-			segment, err := archive.ReadSegment(ctx, SegmentName(name))
+			segment, err := reader.readSegment(ctx, name)
 			result <- segmentRead{segment, err}
 		}()
 		return result
@@ -176,20 +199,33 @@ func (archive Archive) readSegments(ctx context.Context, visit func(Segment)) (d
 		}
 		read := <-reads[0]
 		reads = reads[1:]
+		_, isEarlier := slices.BinarySearch(earlierNames, name)
 		switch _, writerID, sequence := SegmentName(name).parse(); {
-		case read.err == nil:
+		case ctx.Err() != nil:
+			return unread, ctx.Err()
+		case read.err == nil && (isEarlier || archive.IsFenced):
 			lastSequences[writerID] = max(lastSequences[writerID], sequence)
 			visit(read.segment)
-		case errors.Is(read.err, repository.ErrCorrupt):
+		case read.err == nil:
+			for index := range read.segment.Runs {
+				read.segment.Runs[index].RestorableIndex = 0
+			}
+			visit(read.segment)
+		case errors.Is(read.err, repository.ErrCorrupt), errors.Is(read.err, ErrUnreadable):
 			errsByName[name] = read.err
-		case !errors.Is(read.err, fs.ErrNotExist): // A running ledger prunes its segments.
-			return nil, read.err
+		case !errors.Is(read.err, fs.ErrNotExist):
+			return unread, read.err
+		case archive.IsFenced:
+			errsByName[name] = fmt.Errorf("%w: it was listed after the fence, and has vanished: %s", ErrUnreadable, read.err.Error())
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(errsByName)) {
 		if _, writerID, sequence := SegmentName(name).parse(); sequence >= lastSequences[writerID] {
-			damage = append(damage, errsByName[name])
+			unread.last = append(unread.last, errsByName[name])
+		}
+		if errors.Is(errsByName[name], ErrUnreadable) {
+			unread.unreadable = append(unread.unreadable, errsByName[name])
 		}
 	}
-	return damage, ctx.Err()
+	return unread, ctx.Err()
 }

@@ -130,14 +130,17 @@ func (location Location) WriteSegment(ctx context.Context, epoch string, locatio
 
 // ReadSegment reads any intact copy of a segment.
 func (archive Archive) ReadSegment(ctx context.Context, name SegmentName) (Segment, error) {
-	objectName := archive.getSegments().formatName(string(name))
-	content, err := archive.readContent(ctx, objectName)
+	return archive.newReader(archive.getSegments()).readSegment(ctx, string(name))
+}
+
+func (reader collectionReader) readSegment(ctx context.Context, baseName string) (Segment, error) {
+	content, err := reader.readContent(ctx, baseName)
 	if err != nil {
 		return Segment{}, err
 	}
 	segment, err := decodeSegment(content)
 	if err != nil {
-		return Segment{}, fmt.Errorf("object %s %w: %w", objectName, repository.ErrCorrupt, err)
+		return Segment{}, fmt.Errorf("object %s %w: %w", reader.collection.formatName(baseName), repository.ErrCorrupt, err)
 	}
 	return segment, nil
 }

@@ -65,13 +65,14 @@ func (archive Archive) ListSnapshots(ctx context.Context) (map[uint32][]Snapshot
 // ReadSnapshot reads a snapshot's list of chunks.
 func (archive Archive) ReadSnapshot(ctx context.Context, name SnapshotName) (*statev1.ArchiveSnapshot, error) {
 	snapshot := &statev1.ArchiveSnapshot{}
-	return snapshot, archive.readMessage(ctx, archive.getSnapshots().formatName(name.baseName), snapshot)
+	return snapshot, archive.newReader(archive.getSnapshots()).readMessage(ctx, name.baseName, snapshot)
 }
 
 // ReadChunk reads any intact copy of a chunk of a group's snapshot.
 func (archive Archive) ReadChunk(ctx context.Context, groupID uint32, chunk *statev1.ChunkReference) ([]*statev1.KeyValuePair, error) {
+	reader := archive.newReader(archive.getChunks(groupID))
 	return readAnyCopy(archive, func(location Location) ([]*statev1.KeyValuePair, error) {
-		return repository.Repository{Store: chunkReader{location.Store, archive.getChunks(groupID)}, Key: archive.Key}.ReadChunk(ctx, chunk)
+		return repository.Repository{Store: chunkReader{reader: reader, location: location}, Key: archive.Key}.ReadChunk(ctx, chunk)
 	})
 }
 
@@ -114,14 +115,15 @@ func (archive Archive) WriteSnapshot(
 	return store.locations, errors.Join(store.failures...)
 }
 
-// chunkReader presents one collection of a location as a repository's chunks.
+// chunkReader presents one collection of a location as a repository's chunks. It has only GetObject.
 type chunkReader struct {
 	objectstore.Store
-	collection collection
+	reader   collectionReader
+	location Location
 }
 
-func (reader chunkReader) GetObject(ctx context.Context, name string) ([]byte, error) {
-	return reader.Store.GetObject(ctx, reader.collection.formatName(path.Base(name)))
+func (store chunkReader) GetObject(ctx context.Context, name string) ([]byte, error) {
+	return store.reader.readCopy(ctx, store.location, path.Base(name))
 }
 
 // mirroredStore presents one collection of several locations as a repository's chunks. It has only the methods that
@@ -165,7 +167,7 @@ func (store *mirroredStore) PutObject(ctx context.Context, name string, data []b
 // GetObject succeeds only if all copies are equal, so that the caller's verification of one covers all.
 func (store *mirroredStore) GetObject(ctx context.Context, name string) (object []byte, err error) {
 	for index, location := range store.listLocations() {
-		stored, err := chunkReader{location.Store, store.collection}.GetObject(ctx, name)
+		stored, err := location.Store.GetObject(ctx, store.collection.formatName(path.Base(name)))
 		if err != nil {
 			return nil, err
 		} else if index > 0 && !bytes.Equal(stored, object) {

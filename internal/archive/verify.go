@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,8 +27,8 @@ func (archive Archive) FindLatestWrite(ctx context.Context) (time.Time, error) {
 	return time.UnixMilli(timeUnixMs).UTC(), err
 }
 
-// FindDamage reads each location's own copy of its newest snapshots, of the segments that follow them, and of its models.
-// It returns an error for each object that is damaged, or that a location lacks and should have. The ledger may be running.
+// FindDamage reads each location's own copy of its records, markers, newest snapshots, segments and models.
+// It returns an error for each object that is damaged or unreadable, or that a location lacks and should have. The ledger may be running.
 func (archive Archive) FindDamage(ctx context.Context) (damage []error, err error) {
 	// A location that is listed later has had more time to copy.
 	segmentNames, segmentErr := archive.listNames(ctx, archive.getSegments())
@@ -40,8 +41,8 @@ func (archive Archive) FindDamage(ctx context.Context) (damage []error, err erro
 		if err := check.checkSnapshots(ctx, slices.Sorted(maps.Keys(snapshotNames))); err != nil {
 			return nil, err
 		}
-		if err := errors.Join(check.checkSegments(ctx, segmentNames), check.checkModels(ctx, archive.getModels()),
-			check.checkModels(ctx, archive.getPinnedModels())); err != nil {
+		if err := errors.Join(check.checkControl(ctx), check.checkSegments(ctx, segmentNames), check.checkObjects(ctx, archive.getModels()),
+			check.checkObjects(ctx, archive.getPinnedModels())); err != nil {
 			return nil, err
 		}
 		damage = append(damage, check.damage...)
@@ -59,9 +60,9 @@ type locationCheck struct {
 	damage []error
 }
 
-// recordDamage returns err unless it is damage.
+// recordDamage returns err unless it is the failure of one object.
 func (check *locationCheck) recordDamage(err error) error {
-	if !repository.IsDamage(err) {
+	if !repository.IsDamage(err) && !errors.Is(err, ErrUnreadable) {
 		return err
 	}
 	check.mutex.Lock()
@@ -115,12 +116,13 @@ func (check *locationCheck) checkSegments(ctx context.Context, names []string) e
 		_, writerID, sequence := SegmentName(name).parse()
 		lastSequences[writerID] = max(lastSequences[writerID], sequence)
 	}
+	ownReader, allReader := check.own.newReader(check.own.getSegments()), check.all.newReader(check.all.getSegments())
 	return runForEachName(ctx, names, func(ctx context.Context, name string) error {
-		_, err := check.own.ReadSegment(ctx, SegmentName(name))
+		_, err := ownReader.readSegment(ctx, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			timeUnixMs, writerID, sequence := SegmentName(name).parse()
 			isOverdue := sequence < lastSequences[writerID] || time.Since(time.UnixMilli(timeUnixMs)) > maxCopyDelay
-			segment, _ := check.all.ReadSegment(ctx, SegmentName(name))
+			segment, _ := allReader.readSegment(ctx, name)
 			if !isOverdue || !slices.ContainsFunc(segment.Runs, func(run Run) bool {
 				return len(run.Entries) > 0 && run.GetLastIndex() > check.snapshotIndexes[run.GroupID]
 			}) {
@@ -131,14 +133,39 @@ func (check *locationCheck) checkSegments(ctx context.Context, names []string) e
 	})
 }
 
-func (check *locationCheck) checkModels(ctx context.Context, models collection) error {
-	names, err := check.own.listNames(ctx, models)
+// checkControl reads the epoch's markers and newest record. Nothing reads or repairs an earlier epoch's.
+func (check *locationCheck) checkControl(ctx context.Context) error {
+	control, err := check.own.Locations[0].ReadControl(ctx, check.own.Key)
+	if err != nil && len(control.DamagedRecords) == 0 {
+		return err
+	}
+	for _, record := range control.DamagedRecords {
+		if record.Epoch == check.own.Epoch {
+			_ = check.recordDamage(record.Err)
+		}
+	}
+	names, err := check.own.listNames(ctx, controlCollection)
 	if err != nil {
 		return err
 	}
+	return check.checkNames(ctx, controlCollection, slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, "marker.") || !strings.HasSuffix(name, "."+formatEpoch(check.own.Epoch))
+	}))
+}
+
+func (check *locationCheck) checkObjects(ctx context.Context, collection collection) error {
+	names, err := check.own.listNames(ctx, collection)
+	if err != nil {
+		return err
+	}
+	return check.checkNames(ctx, collection, names)
+}
+
+// checkNames takes names that the location has listed.
+func (check *locationCheck) checkNames(ctx context.Context, collection collection, names []string) error {
+	reader := check.own.newReader(collection)
 	return runForEachName(ctx, names, func(ctx context.Context, name string) error {
-		// A model that is missing now has been pruned.
-		if _, err := check.own.readContent(ctx, models.formatName(name)); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := reader.readContent(ctx, name); !errors.Is(err, fs.ErrNotExist) {
 			return check.recordDamage(err)
 		}
 		return nil

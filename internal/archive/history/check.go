@@ -3,11 +3,13 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 )
 
@@ -17,9 +19,9 @@ type Check struct {
 	Sources []archive.Location
 	// ReadsAll also reads what is below an index that every location has, and ReadsParts only its parts.
 	ReadsAll, ReadsParts bool
-	// Repairs replaces each missing or damaged copy with an intact one.
+	// Repairs replaces each missing, damaged or unreadable copy with an intact one.
 	Repairs bool
-	// ReportDamage receives a [CopyError] for each missing or damaged copy, unless that location lacks its parent too.
+	// ReportDamage receives a [CopyError] for each such copy, unless that location lacks its parent too.
 	// It may be nil.
 	ReportDamage func(error)
 	// ReportLoss receives each object that has no intact copy. It may be nil.
@@ -45,7 +47,7 @@ type Loss struct {
 func (loss Loss) GetName() string { return loss.id.name }
 
 // CheckTree reads each location's copy of the objects and of those below them. It continues after an object that is
-// lost, and then returns an [ErrLost]. Any other error is the failure of a location, which ends the check.
+// lost, and then returns an [ErrLost]. It ends at a failed repair, and at an object whose only copies are unreadable.
 func (store Store) CheckTree(ctx context.Context, objects []*statev1.HistoryObject, check Check) error {
 	walk := &treeWalk{store: store, Check: check}
 	for _, object := range objects {
@@ -91,20 +93,24 @@ func (walk *treeWalk) checkObject(ctx context.Context, id objectID, object *stat
 		if read.err == nil {
 			intact = read
 			continue
-		} else if !repository.IsDamage(read.err) {
+		} else if ctx.Err() != nil {
 			return read.err
 		}
 		if damaged = append(damaged, read); errors.Is(read.err, fs.ErrNotExist) {
 			absences = append(absences, read.location.Name)
 		}
-		if walk.ReportDamage != nil && !slices.Contains(incomplete, read.location.Name) {
-			walk.ReportDamage(read.err)
+		// The repair of an unreadable copy shows whether it or its location has failed.
+		if repository.IsDamage(read.err) || !walk.Repairs {
+			walk.reportDamage(read, incomplete)
 		}
 	}
 	if intact.stored == nil {
 		var failures []error
 		if intact, failures = (Store{Key: walk.store.Key, Locations: walk.Sources}).readAnyCopy(ctx, id); intact.err != nil {
-			return walk.recordLoss(Loss{intact.err, id, object}, damaged, failures)
+			intact, failures = walk.confirmLoss(ctx, id)
+		}
+		if intact.err != nil {
+			return walk.recordLoss(Loss{intact.err, id, object}, failures)
 		}
 	}
 	if len(damaged) == 0 && walk.AfterRead != nil {
@@ -120,18 +126,43 @@ func (walk *treeWalk) checkObject(ctx context.Context, id objectID, object *stat
 			break
 		} else if err := walk.store.writeCopy(ctx, read.location, id, intact.stored).err; err != nil {
 			return err
+		} else if !repository.IsDamage(read.err) {
+			walk.reportDamage(read, incomplete)
 		}
 	}
 	return ctx.Err()
 }
 
-// recordLoss returns the failure of a source that may have the object, if there is one.
-func (walk *treeWalk) recordLoss(loss Loss, damaged []objectCopy, sourceFailures []error) error {
-	if index := slices.IndexFunc(sourceFailures, func(err error) bool { return !repository.IsDamage(err) }); index >= 0 {
-		return sourceFailures[index]
+func (walk *treeWalk) reportDamage(read objectCopy, incomplete []string) {
+	if walk.ReportDamage != nil && !slices.Contains(incomplete, read.location.Name) {
+		walk.ReportDamage(read.err)
 	}
-	for _, read := range damaged {
-		loss.Err = errors.Join(read.err, loss.Err)
+}
+
+// confirmLoss reads every copy again, and takes one for missing only if its location does not list it.
+func (walk *treeWalk) confirmLoss(ctx context.Context, id objectID) (intact objectCopy, failures []error) {
+	confirming := Store{Key: walk.store.Key}
+	for _, location := range slices.Concat(walk.store.Locations, walk.Sources) {
+		if !slices.ContainsFunc(confirming.Locations, func(other archive.Location) bool { return other.Name == location.Name }) {
+			confirming.Locations = append(confirming.Locations, archive.Location{Name: location.Name, Store: confirmingStore{location.Store, location}})
+		}
+	}
+	return confirming.readAnyCopy(ctx, id)
+}
+
+type confirmingStore struct {
+	objectstore.Store
+	location archive.Location
+}
+
+func (store confirmingStore) GetObject(ctx context.Context, name string) ([]byte, error) {
+	return store.location.ReadCopy(ctx, name)
+}
+
+// recordLoss returns the failure of a copy that may be intact, if there is one.
+func (walk *treeWalk) recordLoss(loss Loss, failures []error) error {
+	if index := slices.IndexFunc(failures, func(err error) bool { return !repository.IsDamage(err) }); index >= 0 {
+		return fmt.Errorf("%w: %w", archive.ErrUnreadable, failures[index])
 	}
 	if walk.ReportLoss != nil {
 		walk.ReportLoss(loss)

@@ -63,8 +63,15 @@ func (location *memoryLocation) GetObject(_ context.Context, name string) ([]byt
 	return nil, fs.ErrNotExist
 }
 
-func (*memoryLocation) ListObjects(context.Context, string, *regexp.Regexp) ([]string, error) {
-	panic("the history lists no objects")
+func (location *memoryLocation) ListObjects(_ context.Context, collection string, namePattern *regexp.Regexp) (names []string, err error) {
+	location.mutex.Lock()
+	defer location.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(location.objects)) {
+		if baseName, found := strings.CutPrefix(name, collection+"/"); found && namePattern.MatchString(baseName) {
+			names = append(names, baseName)
+		}
+	}
+	return names, nil
 }
 
 func (*memoryLocation) DeleteObject(context.Context, string) error {

@@ -90,7 +90,7 @@ func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, erro
 
 func newBucketStore(endpoint *url.URL, bucketAndPrefix string, transport http.RoundTripper) (Store, error) {
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Transport: transport, MaxRetries: maxRequestCount,
+		Transport: checkingTransport{transport}, MaxRetries: maxRequestCount,
 		Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"),
 	})
 	if err != nil {
@@ -149,6 +149,13 @@ func (store bucketStore) readListing(ctx context.Context, collection string, nam
 
 func (store bucketStore) DeleteObject(ctx context.Context, name string) error {
 	err := store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name), minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		// Some servers answer so for a missing object.
+		names, listErr := store.ListObjects(ctx, path.Dir(name), regexp.MustCompile("^"+regexp.QuoteMeta(path.Base(name))+"$"))
+		if len(names) == 0 {
+			return listErr
+		}
+	}
 	return store.wrapError("delete", name, err)
 }
 

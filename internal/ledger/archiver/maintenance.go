@@ -65,6 +65,9 @@ func (archiver *Archiver) maintainLocation(ctx context.Context, location *locati
 	if err := archiver.checkLocation(ctx, location, target); err != nil {
 		return err
 	}
+	if err := archiver.epoch.RepairMarker(ctx, target, location.id); err != nil {
+		return err
+	}
 	if err := archiver.epoch.RepairRecord(ctx, target, archiver.newRecord(current.LedgerId, current.Archive)); err != nil {
 		return err
 	}

@@ -105,10 +105,10 @@ func (archiver *Archiver) findParent(ctx context.Context, group *group, schedule
 		return err
 	}
 	if names := namesByGroup[uint32(group.id)]; len(names) > 0 {
-		// A damaged snapshot is replaced at once.
+		// A damaged or unreadable snapshot is replaced at once.
 		if snapshot, err := working.ReadSnapshot(ctx, names[0]); err == nil {
 			schedule.parent = snapshot
-		} else if !repository.IsDamage(err) {
+		} else if !repository.IsDamage(err) && !errors.Is(err, archive.ErrUnreadable) {
 			return err
 		}
 	}

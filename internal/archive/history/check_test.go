@@ -1,0 +1,51 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"testing"
+
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// unreadableLocation lists the object name, and fails its reads with err until it is written again.
+type unreadableLocation struct {
+	*memoryLocation
+	name string
+	err  error
+}
+
+func (location *unreadableLocation) GetObject(ctx context.Context, name string) ([]byte, error) {
+	if name == location.name && location.err != nil {
+		return nil, location.err
+	}
+	return location.memoryLocation.GetObject(ctx, name)
+}
+
+func (location *unreadableLocation) PutObject(ctx context.Context, name string, data []byte) error {
+	if name == location.name {
+		location.err = nil
+	}
+	return location.memoryLocation.PutObject(ctx, name, data)
+}
+
+func TestUnreadableCopyIsRewrittenAndNeverLost(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	f.runRandomCommands(200)
+	testutil.RequireNoError(t, f.runSealer())
+	roots, check := f.getState().Sealed.Roots, Check{ReadsAll: true, Repairs: true}
+	for _, readErr := range []error{errInjected, fs.ErrNotExist} {
+		store, unreadable := f.openStore(0), &unreadableLocation{f.locations[0], f.locations[0].findName("segment"), readErr}
+		store.Locations[0].Store = unreadable
+		alone := Store{Key: store.Key, Locations: store.Locations[:1]}
+		if err := alone.CheckTree(t.Context(), roots, check); !errors.Is(err, archive.ErrUnreadable) || errors.Is(err, ErrLost) {
+			t.Errorf("read error %v: the check of the only copy has the error %v, expected ErrUnreadable", readErr, err)
+		}
+		if err := store.CheckTree(t.Context(), roots, check); err != nil || unreadable.err != nil {
+			t.Errorf("read error %v: the check has the error %v, and the copy %v, expected a repair", readErr, err, unreadable.err)
+		}
+	}
+}

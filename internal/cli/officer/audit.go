@@ -72,7 +72,13 @@ verifies only the later records, and that they continue the checkpoint's hash ch
 		var summary audit.Summary
 		conclusion := "The cluster's log is intact."
 		if len(arguments) == 0 {
-			summary, err = app.verifyClusterLog(ctx, session, manifest, isFull)
+			var isRehearsal bool
+			if isRehearsal, err = checkIsRehearsal(ctx, session); err != nil {
+				return err
+			} else if isRehearsal {
+				conclusion = "The rehearsal's log is intact. It is not production's, and was not compared with the checkpoint."
+			}
+			summary, err = app.verifyClusterLog(ctx, session, manifest, isFull, isRehearsal)
 		} else {
 			var copyVerifier *audit.Verifier
 			if copyVerifier, summary, err = verifyAuditFile(arguments[0], manifest); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit"
 	"github.com/pomona-consortium/pomona/internal/cli/common"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -21,13 +22,25 @@ const (
 	maxCheckpointBytes       = 256 << 20
 )
 
+// checkIsRehearsal returns false for a role that no rehearsal serves.
+func checkIsRehearsal(ctx context.Context, session *common.Session) (bool, error) {
+	if role := session.Principal.Role; role != identity.RoleOperator && role != identity.RoleAuditor {
+		return false, nil
+	}
+	status, err := session.GetStatus(ctx, &pomonav1.GetStatusRequest{})
+	return status.GetLedger().GetIsRehearsal(), err
+}
+
 // verifyClusterLog continues from the checkpoint in the user's cache directory, unless isFull is set. A checkpoint that
-// cannot be read or written only costs time.
-func (app *application) verifyClusterLog(ctx context.Context, session *common.Session, manifest *identity.Manifest, isFull bool) (audit.Summary, error) {
+// cannot be read or written only costs time. Its name has no ledger ID, or a rewritten ledger would escape the comparison.
+// So it is production's, and a rehearsal neither reads nor writes it.
+func (app *application) verifyClusterLog(
+	ctx context.Context, session *common.Session, manifest *identity.Manifest, isFull, isRehearsal bool,
+) (audit.Summary, error) {
 	cacheDirectory, cacheErr := os.UserCacheDir()
 	path := filepath.Join(cacheDirectory, "pomona", fmt.Sprintf("audit-%s-%s.json", manifest.DeploymentID, session.Principal.Role))
 	var previous audit.Checkpoint
-	if cacheErr == nil && !isFull {
+	if cacheErr == nil && !isFull && !isRehearsal {
 		if encoded, err := config.ReadBoundedFile(path, maxCheckpointBytes); err != nil || json.Unmarshal(encoded, &previous) != nil {
 			previous = audit.Checkpoint{}
 		}
@@ -36,8 +49,8 @@ func (app *application) verifyClusterLog(ctx context.Context, session *common.Se
 	memory.TuneHeap(memory.HeapOptions{MaxGCPercent: 100, MaxExtraBytes: 256 << 20})
 	summary, next, err := audit.ResumeVerification(ctx, session, manifest, previous)
 	if errors.Is(err, audit.ErrDiverged) {
-		return summary, fmt.Errorf("%w\nNo restore explains that. Keep %s as evidence. If this is a new ledger or a rehearsal, repeat the command with --full", err, path)
-	} else if err != nil || summary.RecordCount < minCheckpointRecordCount && config.IsMissingFile(path) {
+		return summary, fmt.Errorf("%w\nNo restore explains that. Keep %s as evidence. If this is a new ledger, repeat the command with --full", err, path)
+	} else if err != nil || isRehearsal || summary.RecordCount < minCheckpointRecordCount && config.IsMissingFile(path) {
 		return summary, err
 	}
 	encoded, err := json.Marshal(next)

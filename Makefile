@@ -90,10 +90,12 @@ acceptance: build
 	PYTHONPATH=python/src $(GO) run ./acceptance -python $(PYTHON) -duration $(DURATION) -seed $(SEED) -replicas $(REPLICAS) -scenario '$(SCENARIO)'
 
 # Destroys a loaded ledger at MOMENTS random moments of each scenario that matches SCENARIO, and checks each restore.
+# It then injects every storage fault at every call of a restore.
 MOMENTS ?= 50
 disaster-test:
 	$(GO) test -count=1 -timeout 0 -parallel $(TEST_JOBS) -v -run 'TestRestoreKeepsItsGuarantees/($(SCENARIO))' ./internal/verify/disaster \
 		-moments $(MOMENTS) -seed $(FIRST_SEED) -check-times
+	$(GO) test -count=1 -timeout 0 -v -run TestOneStorageFaultLosesNothing ./internal/backup -fault-count 0 -fault-seed $(FIRST_SEED)
 
 # Checks projects' grants under faults, and 600 studies that arrive in two minutes. OLD_POMONA repeats those with an earlier release.
 allowance-test:

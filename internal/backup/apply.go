@@ -1,11 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -99,7 +103,9 @@ func (origin *Origin) findPreparedEpoch(ctx context.Context, configuration *conf
 	}
 	// A rehearsal archives nothing.
 	if !ledgeridentity.IsRehearsal(record.Epoch) {
-		if err := origin.checkConfiguredLocations(ctx, configuration, record); err != nil {
+		if err := installKey(configuration, view.Key); err != nil {
+			return nil, fmt.Errorf("ledger.archive.key_file: %w", err)
+		} else if err := origin.checkConfiguredLocations(ctx, configuration, view); err != nil {
 			return nil, err
 		}
 	}
@@ -115,7 +121,7 @@ func (origin *Origin) findPreparedEpoch(ctx context.Context, configuration *conf
 	prepared.MaxUnarchivedBillionths = record.Restore.MaxUnarchivedBillionths
 	prepared.ImportGroup = func(id sharding.GroupID, writePairs func([]replication.Pair) error) error {
 		names := namesByGroup[uint32(id)]
-		if len(names) == 0 {
+		if len(names) == 0 || names[len(names)-1].Index != archive.ImportedIndex {
 			return errors.Join(append(view.listFailures(), fmt.Errorf("restore %s has no snapshot of %s", record.Epoch, id))...)
 		}
 		snapshot, err := view.ReadSnapshot(ctx, names[len(names)-1])
@@ -143,22 +149,63 @@ func (origin *Origin) findPreparedEpoch(ctx context.Context, configuration *conf
 	return prepared, nil
 }
 
-// checkConfiguredLocations fails unless the ledger that record starts can archive to the locations of configuration.
-func (origin *Origin) checkConfiguredLocations(ctx context.Context, configuration *config.Config, record *statev1.ArchiveRecord) error {
+// installKey writes the archive's key to the node's key file if that is missing, as after a loss that only a backup has survived.
+func installKey(configuration *config.Config, key *repository.Key) error {
+	if configuration.Ledger.Archive == nil || configuration.Ledger.Archive.KeyPath == "" {
+		return nil
+	}
+	path := configuration.Ledger.Archive.KeyPath
+	if !config.IsMissingFile(path) {
+		stored, err := config.ParseFile(path, repository.MaxKeyBytes, repository.ParseKey)
+		if err == nil && !bytes.Equal(stored.FormatFile(), key.FormatFile()) {
+			err = fmt.Errorf("%s is not the archive's key: move it away, and this command writes the right one", path)
+		}
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return config.ReplaceFiles([]string{path}, 0o600, func(_ string, file *os.File) error {
+		_, err := file.Write(key.FormatFile())
+		// The service must read what root writes.
+		if info, statErr := os.Stat(configuration.Server.DataDirectory); statErr == nil && os.Geteuid() == 0 {
+			owner := info.Sys().(*syscall.Stat_t)
+			err = errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)))
+		}
+		return err
+	})
+}
+
+// checkConfiguredLocations fails unless the ledger that view starts can archive to the locations of configuration. Each
+// of them that the restore was written to must also record that it is applied.
+func (origin *Origin) checkConfiguredLocations(ctx context.Context, configuration *config.Config, view *epochView) error {
+	record := view.record
 	key, keyErr := archiver.LoadKey(configuration)
 	names := ledger.ListArchiveLocations(configuration)
-	locations, err := archive.OpenLocations(names...)
-	if err := cmp.Or(keyErr, err); err != nil {
-		return err
+	if keyErr != nil {
+		return keyErr
 	}
 	// The next restore finds the ledger's own records only through a location that both list.
 	if !slices.ContainsFunc(names, func(name string) bool { return origin.isListed(record, normalizeLocation(name)) }) {
 		return fmt.Errorf("ledger.archive.locations is %q, expected it to include a location that has the restore, such as %s",
 			names, origin.resolveLocation(record.Settings.Locations[0].Name))
 	}
-	for _, location := range locations {
-		if _, err := location.ReadControl(ctx, key); err != nil {
-			return fmt.Errorf("%w\nThe restored ledger needs every one of ledger.archive.locations: repair or replace that one", err)
+	for _, name := range names {
+		var control archive.Control
+		store, err := origin.openStore(normalizeLocation(name))
+		if err == nil {
+			control, err = archive.Location{Name: name, Store: store}.ReadControl(ctx, key)
+		}
+		for _, stored := range control.Records {
+			err = cmp.Or(err, checkOwner("archive location "+name, stored.LedgerId, record.LedgerId))
+		}
+		for failedName, failure := range view.failures {
+			if origin.resolveLocation(failedName) == normalizeLocation(name) {
+				err = cmp.Or(err, failure)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%w\nThe restored ledger needs every one of ledger.archive.locations: repair that one, or remove it from the list", err)
 		}
 	}
 	return nil

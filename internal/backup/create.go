@@ -25,6 +25,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -46,6 +47,9 @@ type Creation struct {
 	DeletedCount int
 	// HistoryLoss names the sealed objects that the backup lacks, because no location has them. It is usually nil.
 	HistoryLoss error
+
+	// ownerID is the ledger that the repository belongs to, and ledgerID the one that is backed up. Each is zero if unknown.
+	ownerID, ledgerID uint64
 }
 
 // Create backs up the cluster of a ledger node's configuration. It uploads only the chunks of which the
@@ -60,13 +64,24 @@ func Create(
 	if err := ledger.ResolveRestoreID(ctx, configuration); err != nil {
 		return Creation{}, err
 	}
-	// This ensures that one repository never has two keys or two deployments, before anything is written or deleted.
+	if ledgeridentity.IsRehearsal(configuration.Ledger.RestoreID) {
+		return Creation{}, fmt.Errorf("%s is a node of a rehearsal, which is never backed up, expected one of the production ledger", configuration.Path)
+	}
+	// This ensures that one repository never has two keys, deployments or ledgers, before anything is written or deleted.
 	if _, err := findParent(ctx, target, configuration); err != nil {
 		return Creation{}, err
 	}
-	var creation Creation
-	err := creation.writeBackup(ctx, target, configuration)
-	if err != nil && ctx.Err() == nil {
+	found, err := readContents(ctx, "--repository", target)
+	if err != nil {
+		return Creation{}, err
+	}
+	cached, _ := ledger.ReadKnownPlacement(configuration)
+	creation := Creation{ownerID: found.ledgerID, ledgerID: cached.GetLedgerId()}
+	if err := creation.checkOwner(); err != nil {
+		return creation, err
+	}
+	err = creation.writeBackup(ctx, target, configuration)
+	if err != nil && ctx.Err() == nil && creation.checkOwner() == nil {
 		// The repository may be full. No new backup has read the kept ones back, so their content is checked.
 		if pruneErr := creation.pruneRepository(ctx, target, keptCount, newContentChecker(ctx, target)); pruneErr != nil {
 			return creation, errors.Join(err, pruneErr)
@@ -85,11 +100,18 @@ func Create(
 	return creation, nil
 }
 
+func (creation *Creation) checkOwner() error {
+	if err := checkOwner("--repository", creation.ownerID, creation.ledgerID); err != nil {
+		return fmt.Errorf("%w: give each ledger its own repository", err)
+	}
+	return nil
+}
+
 func (creation *Creation) pruneRepository(
 	ctx context.Context, target repository.Repository, keptCount int, checkBackup func(*statev1.BackupIndex) error,
 ) error {
 	if keptCount > 0 {
-		deletedCount, err := target.PruneBackups(ctx, keptCount, checkBackup)
+		deletedCount, err := target.PruneBackups(ctx, creation.ledgerID, keptCount, checkBackup)
 		if creation.DeletedCount += deletedCount; err != nil {
 			return err
 		}
@@ -183,6 +205,10 @@ func (creation *Creation) writeGroups(
 			return err
 		}
 		if creation.Index.Archive, err = describeArchive(ctx, Snapshot{target, creation.Index}, settings, copier.logIndexes); err != nil {
+			return err
+		}
+		creation.ledgerID = cmp.Or(placed.GetLedgerId(), creation.ledgerID)
+		if err := creation.checkOwner(); err != nil {
 			return err
 		}
 		if creation.HistoryLoss, err = (Snapshot{target, creation.Index}).copyHistory(ctx, configuration); err != nil {

@@ -52,6 +52,8 @@ type fixture struct {
 	t                  *testing.T
 	workDirectory      string
 	operator, hospital *client.Ledger
+	// environment is added to that of each command.
+	environment []string
 }
 
 var singleNodeTopology = localcluster.Topology{
@@ -127,7 +129,7 @@ func (cluster *fixture) runCommand(configName string, arguments ...string) ([]by
 		slices.Concat(arguments, []string{"--json", "--config", cluster.GetConfigPath(configName)})...)
 	var stderr bytes.Buffer
 	command.Dir, command.Stderr = cluster.workDirectory, &stderr
-	command.Env = append(os.Environ(), clustertest.RaceEnvironment)
+	command.Env = slices.Concat(os.Environ(), []string{clustertest.RaceEnvironment}, cluster.environment)
 	output, err := command.Output()
 	if err != nil {
 		return nil, fmt.Errorf("pomona %v: %w: %s", arguments, err, &stderr)

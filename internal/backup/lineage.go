@@ -68,11 +68,11 @@ const repeatedApplyAdvice = "If the restored cluster is serving, start this node
 	"If it cannot start, or after another loss, run 'pomona restore prepare' first"
 
 // checkRestoreUnused refuses a prepared restore that anyone but the other nodes of witness's cluster has applied. The node
-// of configuration may apply it again while its peers show that nothing is committed.
+// of configuration may apply it again while its own data directory or its peers show that it has committed nothing.
 func checkRestoreUnused(configuration *config.Config, witnesses []string, witness string) error {
 	clusterName, _, _ := strings.Cut(witness, "-")
 	switch restoreID := configuration.Ledger.RestoreID; {
-	case slices.Contains(witnesses, witness) && !ledgeridentity.IsAwaitedByPeers(configuration):
+	case slices.Contains(witnesses, witness) && !ledgeridentity.IsUnconfirmed(configuration) && !ledgeridentity.IsAwaitedByPeers(configuration):
 		return fmt.Errorf("this node has already applied the restore %s, so it could roll the ledger back. If the restored cluster "+
 			"has never served, start all its other first nodes, and repeat this command. %s", restoreID, repeatedApplyAdvice)
 	case slices.ContainsFunc(witnesses, func(other string) bool { return !strings.HasPrefix(other, clusterName) }):

@@ -13,6 +13,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/objectstore"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgeridentity"
@@ -32,12 +33,29 @@ type Origin struct {
 	configDirectory string
 	// archiveKey is nil if the origin has nothing of version 4.
 	archiveKey *repository.Key
-	// backups are the intact ones of version 4, newest first.
-	backups []*statev1.BackupIndex
-	// hasRecords is set if the origin is a location of the archive, under its own key.
-	hasRecords bool
+	contents
+	opener storeOpener
 	// storesByName has the results of [Origin.openStore].
 	storesByName map[string]openedStore
+	// selectionFailures and knownPlacements show locations to which no record leads.
+	selectionFailures map[string]error
+	knownPlacements   []knownPlacement
+}
+
+type openedStore struct {
+	store objectstore.Store
+	err   error
+}
+
+// openStore opens a location that a record lists, and remembers the result.
+func (origin *Origin) openStore(name string) (objectstore.Store, error) {
+	name = origin.resolveLocation(name)
+	opened, found := origin.storesByName[name]
+	if !found {
+		opened.store, opened.err = origin.opener.openStore(name)
+		origin.storesByName[name] = opened
+	}
+	return opened.store, opened.err
 }
 
 // normalizeLocation makes the names of one directory equal, unless they pass through different symbolic links.
@@ -60,32 +78,24 @@ func (origin *Origin) resolveLocation(name string) string {
 	return normalizeLocation(filepath.Join(cmp.Or(origin.configDirectory, filepath.Dir(origin.location.Name)), name))
 }
 
-// OpenOrigin reads what source, whose location is name, has. configPath may be empty.
-func OpenOrigin(ctx context.Context, name string, source repository.Repository, configPath string) (*Origin, error) {
-	origin := &Origin{
-		Repository: source, location: archive.Location{Name: normalizeLocation(name), Store: source.Store},
-		storesByName: map[string]openedStore{},
+// OpenOrigin reads what the selected location has. configPath may be empty.
+func OpenOrigin(ctx context.Context, selected Selection, configPath string) (origin *Origin, err error) {
+	name := normalizeLocation(selected.name)
+	origin = &Origin{
+		Repository: selected.Repository, location: archive.Location{Name: name, Store: selected.Store},
+		opener: selected.opener, storesByName: map[string]openedStore{name: {store: selected.Store}}, selectionFailures: selected.failures,
 	}
 	if configPath != "" {
 		origin.configDirectory = filepath.Dir(configPath)
 	}
-	ids, err := source.ListIDs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, id := range slices.Backward(ids) {
-		if index, err := source.ReadIndex(ctx, id); index.GetArchive() != nil {
-			origin.backups = append(origin.backups, index)
-		} else if err != nil && !repository.IsDamage(err) {
-			return nil, err
-		}
-	}
-	control, err := origin.location.ReadControl(ctx, source.Key)
-	switch {
-	case err == nil && len(control.Records) > 0:
-		origin.archiveKey, origin.hasRecords = source.Key, true
+	switch origin.contents, err = readContents(ctx, name, selected.Repository); {
+	case err != nil:
+	case origin.hasRecords:
+		origin.archiveKey = selected.Key
 	case len(origin.backups) > 0:
 		origin.archiveKey, err = repository.ParseKey(origin.backups[0].Archive.KeyFile)
+	default:
+		err = origin.controlErr
 	}
 	return origin, err
 }
@@ -102,6 +112,10 @@ type epochView struct {
 	record *statev1.ArchiveRecord
 	// failures has the error of each location of record that is not in Locations, by name.
 	failures map[string]error
+	// missing describes further evidence that the locations lack acknowledged calls.
+	missing []error
+	// damagedRecords is by location.
+	damagedRecords map[string][]archive.DamagedRecord
 
 	// These are by epoch. witnesses has the nodes that have applied it.
 	records   map[string]*statev1.ArchiveRecord
@@ -142,23 +156,50 @@ func (view *epochView) selectServed() (selected *statev1.ArchiveRecord) {
 	return selected
 }
 
-// readLocation adds the records, fences and witnesses of location.
-func (view *epochView) readLocation(ctx context.Context, location archive.Location) error {
+// readLocation adds the records, fences and witnesses of location, unless it belongs to a ledger other than ledgerID.
+func (view *epochView) readLocation(ctx context.Context, location archive.Location, ledgerID uint64) error {
 	control, err := location.ReadControl(ctx, view.Key)
-	if err != nil {
+	if err != nil && len(control.DamagedRecords) == 0 {
 		return err
 	}
+	for _, record := range control.Records {
+		if err := checkOwner("archive location "+location.Name, record.LedgerId, ledgerID); err != nil {
+			return err
+		}
+	}
 	witnessesByID, err := repository.Repository{Store: location.Store, Key: view.Key}.ListApplied(ctx)
+	if err != nil {
+		return fmt.Errorf("archive location %s: %w", location.Name, err)
+	}
 	for epoch, record := range control.Records {
 		if record.GetSettings().GetVersion() >= view.records[epoch].GetSettings().GetVersion() {
 			view.records[epoch] = record
 		}
 		view.witnesses[epoch] = append(view.witnesses[epoch], witnessesByID[getWitnessID(epoch)]...)
 	}
+	for _, damaged := range control.DamagedRecords {
+		view.witnesses[damaged.Epoch] = append(view.witnesses[damaged.Epoch], witnessesByID[getWitnessID(damaged.Epoch)]...)
+	}
+	view.damagedRecords[location.Name] = control.DamagedRecords
 	for _, epoch := range control.FencedEpochs {
 		view.isFenced[epoch] = true
 	}
-	return err
+	return nil
+}
+
+// checkRecords fails if one of locations has a damaged record that no intact one replaces, and that may be of a later epoch
+// or list a further location. An epoch that was only prepared does not matter.
+func (view *epochView) checkRecords(locations []archive.Location) error {
+	for _, location := range locations {
+		for _, damaged := range view.damagedRecords[location.Name] {
+			intact := view.records[damaged.Epoch]
+			canHaveServed := damaged.Version > 0 || len(view.witnesses[damaged.Epoch]) > 0
+			if damaged.Epoch >= view.Epoch && canHaveServed && (intact == nil || intact.Settings.GetVersion() < damaged.Version) {
+				return fmt.Errorf("no location has an intact copy of the ledger's newest record: %w", damaged.Err)
+			}
+		}
+	}
+	return nil
 }
 
 // findEpoch follows the records from the origin to every location, and returns the epoch that selectEpoch chooses there.
@@ -167,21 +208,25 @@ func (origin *Origin) findEpoch(ctx context.Context, selectEpoch func(*epochView
 	view := &epochView{
 		Archive: archive.Archive{Key: origin.archiveKey},
 		records: map[string]*statev1.ArchiveRecord{}, isFenced: map[string]bool{}, witnesses: map[string][]string{},
+		damagedRecords: map[string][]archive.DamagedRecord{},
 	}
 	if len(origin.backups) > 0 {
 		record := describeBackupEpoch(origin.backups[0])
 		view.records[record.Epoch] = record
 	}
 	var known []archive.Location
+	readErrs := map[string]error{}
 	for pending, isVisited := []archive.Location{origin.location}, map[string]bool{origin.location.Name: true}; len(pending) > 0; {
 		for _, location := range pending {
 			// The failure of a location that the selected epoch lists is reported below. Any other does not matter.
-			if view.readLocation(ctx, location) == nil {
+			if readErrs[location.Name] = view.readLocation(ctx, location, origin.ledgerID); readErrs[location.Name] == nil {
 				known = append(known, location)
 			}
 		}
-		if view.record, pending = selectEpoch(view), nil; view.record == nil {
-			return nil, fmt.Errorf("%s has no ledger that has run or that a node has applied", origin.location.Name)
+		if err := readErrs[origin.location.Name]; err != nil {
+			return nil, err
+		} else if view.record, pending = selectEpoch(view), nil; view.record == nil {
+			return nil, cmp.Or(view.checkRecords(known), fmt.Errorf("%s has no ledger that has run or that a node has applied", origin.location.Name))
 		}
 		for _, listed := range view.record.GetSettings().GetLocations() {
 			if store, err := origin.openStore(listed.Name); err == nil && !isVisited[listed.Name] {
@@ -189,28 +234,42 @@ func (origin *Origin) findEpoch(ctx context.Context, selectEpoch func(*epochView
 			}
 		}
 	}
-	view.Epoch = view.record.Epoch
+	view.Epoch, view.IsFenced = view.record.Epoch, view.isFenced[view.record.Epoch]
 	discovery := archive.DiscoverLocations(ctx, view.Key, view.Epoch, known, origin.openStore)
-	view.record, view.Locations, view.failures = cmp.Or(discovery.Record, view.record), discovery.Locations, discovery.Failures
-	for _, listed := range view.record.GetSettings().GetLocations() {
-		store, err := origin.openStore(listed.Name)
-		if discovery.Record == nil {
-			view.failures[listed.Name] = fmt.Errorf("archive location %s: it is unreachable, or has no record of this ledger", listed.Name)
-		} else if err == nil && errors.Is(view.failures[listed.Name], repository.ErrCorrupt) {
-			// Only its copy of the record is damaged.
-			view.Locations = append(view.Locations, archive.Location{Name: listed.Name, Store: store})
-			delete(view.failures, listed.Name)
+	view.record, view.failures = cmp.Or(discovery.Record, view.record), discovery.Failures
+	for _, location := range discovery.Locations {
+		// It may have a later epoch, which the first read has missed.
+		if err := readErrs[location.Name]; err != nil {
+			view.failures[location.Name] = err
+		} else {
+			view.Locations = append(view.Locations, location)
+		}
+	}
+	if discovery.Record == nil {
+		for _, listed := range view.record.GetSettings().GetLocations() {
+			view.failures[listed.Name] = cmp.Or(readErrs[listed.Name],
+				fmt.Errorf("archive location %s: it is unreachable, or has no record of this ledger", listed.Name))
 		}
 	}
 	// The origin may be a copy of a location that has failed, or that location under another path.
 	if len(view.failures) > 0 && !slices.ContainsFunc(view.Locations, func(other archive.Location) bool {
 		return origin.resolveLocation(other.Name) == origin.location.Name
 	}) {
-		if control, _ := origin.location.ReadControl(ctx, view.Key); control.Records[view.Epoch] != nil {
+		if control, err := origin.location.ReadControl(ctx, view.Key); control.Records[view.Epoch] != nil {
 			view.Locations = append(view.Locations, origin.location)
+		} else if err != nil && !errors.Is(err, repository.ErrCorrupt) {
+			return nil, err
 		}
 	}
-	return view, ctx.Err()
+	for name, err := range origin.selectionFailures {
+		if !origin.isListed(view.record, normalizeLocation(name)) {
+			view.failures[name] = fmt.Errorf("%w\nIt is in ledger.archive.locations, and may have replaced the others", err)
+		}
+	}
+	for _, known := range origin.knownPlacements {
+		view.comparePlacement(known)
+	}
+	return view, cmp.Or(ctx.Err(), view.checkRecords(slices.Concat(view.Locations, []archive.Location{origin.location})))
 }
 
 // describeBackupEpoch returns a record that stands for the archive's own, in case every location is lost.
@@ -261,44 +320,6 @@ func (origin *Origin) listBackupSnapshots(ctx context.Context, record *statev1.A
 		}
 	}
 	return snapshots
-}
-
-// SelectLocation returns the first of names that has the ledger's newest record, or else the first that can be opened. A
-// location that was removed as lost has only older records, which need not lead to its successor.
-func SelectLocation(ctx context.Context, names []string, key *repository.Key) (selected archive.Location, err error) {
-	var newest *statev1.ArchiveRecord
-	for _, name := range names {
-		store, openErr := openAnsweringStore(name, key)
-		if err = cmp.Or(err, openErr); openErr != nil {
-			continue
-		}
-		location := archive.Location{Name: name, Store: store}
-		if len(names) > 1 {
-			control, err := location.ReadControl(ctx, key)
-			for _, record := range control.Records {
-				if err == nil && (newest == nil || isLaterRecord(record, newest)) {
-					selected, newest = location, record
-				}
-			}
-		}
-		if selected.Store == nil {
-			selected = location
-		}
-	}
-	if selected.Store != nil {
-		return selected, nil
-	}
-	return selected, err
-}
-
-// isLaterRecord reports whether record follows other in one ledger's history. A restore that has not run is earlier than
-// any epoch that has, because the next restore passes over it.
-func isLaterRecord(record, other *statev1.ArchiveRecord) bool {
-	if hasRun(record) != hasRun(other) {
-		return hasRun(record)
-	}
-	order := cmp.Or(cmp.Compare(record.Epoch, other.Epoch), cmp.Compare(record.Settings.GetVersion(), other.Settings.GetVersion()))
-	return record.LedgerId == other.LedgerId && order > 0
 }
 
 // isListed reports whether record lists the location with this normalized name.

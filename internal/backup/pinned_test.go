@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -75,4 +76,27 @@ func TestResultsAreReadableWhileNoLocationWorks(t *testing.T) {
 	cluster.runEvaluations(1)
 	testutil.RequireNoError(t, os.Rename(cluster.GetArchivePath(), cluster.GetArchivePath()+".unmounted"))
 	testutil.Must(cluster.operator.FetchEvaluationReport(t.Context(), studyName, 1))
+}
+
+func TestPinnedVersionThatNoLocationHasIsNamed(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, trainingTopology)
+	cluster.waitForCompleteArchive()
+	cluster.startTraining()
+	testutil.WaitUntil(t, "the study has a version", func() bool { return cluster.getStudy().LatestVersion >= 1 })
+	version := cluster.getStudy().LatestVersion
+	testutil.Must(cluster.operator.PinModel(t.Context(), &pomonav1.PinModelRequest{Study: studyName, Version: version, Pinned: true}))
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.GetArchivePath(), "models-0")))
+	path := listMatches(t, cluster.GetArchivePath(), "pinned-0/[0-9a-f]*")[0]
+	testutil.RequireNoError(t, os.Truncate(path, 100))
+	if _, err := cluster.runCommand("ledger-1", "backup", "verify"); err == nil || strings.Contains(err.Error(), "would lose nothing") {
+		t.Errorf("error is %v with a damaged pinned version, expected its loss", err)
+	}
+	testutil.RequireNoError(t, os.Remove(path))
+	if report := testutil.Must(cluster.prepareRestore()); !slices.Equal(report.LostPinnedVersions[studyName], []uint64{version}) {
+		t.Errorf("report is %+v, expected the loss of version %d", report, version)
+	}
+	_, err := cluster.runCommand("ledger-1", "backup", "verify")
+	testutil.RequireErrorText(t, err, "no location has the pinned version")
 }

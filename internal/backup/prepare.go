@@ -35,6 +35,10 @@ type Options struct {
 	// Bound is always charged. HasBound states that it covers whatever the archive lacks.
 	Bound    replay.Bound
 	HasBound bool
+	// LossTime is when the ledger was lost. It may be zero if the archive ends shortly before the restore, or with HasBound.
+	LossTime time.Time
+	// DamagedBackups are the IDs of backups that the restore may pass over for older ones.
+	DamagedBackups []string
 	// WithdrawnDigests are further withdrawals, from hospitals' own records of consent.
 	WithdrawnDigests []patient.Digest
 	// IgnoresMissingManifest states that a manifest of which the catalog has only the digest never came into force.
@@ -46,8 +50,13 @@ type Report struct {
 	RestoreID string `json:"restore_id"`
 	// Locations have the prepared restore.
 	Locations []string `json:"locations"`
-	// EndTime is when the latest entry was archived.
-	EndTime time.Time `json:"end_time"`
+	// EndTime is when the latest entry was archived or, if anything is Missing, the earliest of GroupEndTimes.
+	EndTime       time.Time            `json:"end_time"`
+	GroupEndTimes map[string]time.Time `json:"group_end_times"`
+	// Missing describes what only the operator's bound covers.
+	Missing []string `json:"missing,omitempty"`
+	// Damage names the snapshots that were passed over, and the models that are lost.
+	Damage []string `json:"damage,omitempty"`
 	// HistoryLoss names the sealed objects that no location has. The budgets do not depend on them.
 	HistoryLoss string `json:"history_loss,omitempty"`
 	replay.Summary
@@ -59,7 +68,8 @@ func (origin *Origin) Prepare(ctx context.Context, configuration *config.Config,
 	if share := options.Bound.AllowanceShare; !(share >= 0 && share <= 1) {
 		return nil, fmt.Errorf("--unrecorded-share is %v, expected 0 to 1", share)
 	}
-	view, err := origin.findEpoch(ctx, (*epochView).selectServed)
+	startTime := time.Now()
+	view, err := origin.findServedEpoch(ctx, configuration)
 	if err != nil {
 		return nil, err
 	}
@@ -80,20 +90,46 @@ func (origin *Origin) Prepare(ctx context.Context, configuration *config.Config,
 	}
 	var report *Report
 	err = runWithScratchSpace(ctx, func(ctx context.Context, load replay.LoadFunc) error {
-		ledger, coverage, err := origin.replayEpoch(ctx, view, load)
+		replayed, err := origin.replayEpoch(ctx, view, load)
 		if err != nil {
 			return err
 		}
-		if missing := append(view.listFailures(), coverage.Missing...); len(missing) > 0 && !options.HasBound {
-			return newMissingBoundError(missing, coverage)
+		if err := origin.checkCoverage(view, replayed, configuration, options, startTime); err != nil {
+			return err
 		}
-		report, err = origin.writeRestore(ctx, view, target, ledger, coverage, configuration, options)
+		report, err = origin.writeRestore(ctx, view, target, replayed, configuration, options)
 		return err
 	})
-	if err != nil {
+	if errors.Is(err, archive.ErrUnreadable) {
+		return nil, fmt.Errorf("%w\nRepeat the command. If the storage has lost an object for good, overwrite it with any content, "+
+			"so that it counts as damaged", err)
+	} else if err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// checkCoverage refuses a replay that may lack an acknowledged call, unless options cover that. It completes replayed.missing.
+func (origin *Origin) checkCoverage(view *epochView, replayed *replayedEpoch, configuration *config.Config, options Options, startTime time.Time) error {
+	// The replayed catalog may have shown a further location.
+	if err := origin.checkLocations(view, options); err != nil {
+		return err
+	}
+	coverage := replayed.GetCoverage()
+	endErr := checkEndTime(coverage, configuration, options.LossTime, startTime)
+	if errors.Is(endErr, errUnconfirmedEnd) && len(replayed.missing) == 0 && !options.HasBound {
+		return endErr
+	} else if endErr != nil && !errors.Is(endErr, errUnconfirmedEnd) {
+		replayed.missing = append(replayed.missing, endErr)
+	}
+	if len(replayed.missing) == 0 && endErr == nil {
+		return nil
+	} else if !options.HasBound {
+		return fmt.Errorf("%w\nThe readable log of each group ends at:%s\nRecover what is missing, or bound what the ledger did after "+
+			"those times with --unrecorded-share, --unrecorded-patients and --unrecorded-rounds",
+			errors.Join(slices.Concat(replayed.missing, coverage.Damage)...), formatEndTimes(coverage))
+	}
+	return origin.checkSkippedBackups(view, coverage, options)
 }
 
 func (origin *Origin) isLost(name string, options Options) bool {
@@ -160,12 +196,13 @@ func (origin *Origin) selectTarget(ctx context.Context, view *epochView, options
 		return target, nil
 	}
 	name := normalizeLocation(options.RehearsalLocation)
-	if target.Locations, err = archive.OpenLocations(name); err != nil {
+	store, err := origin.opener.openStore(name)
+	if err != nil {
 		return target, fmt.Errorf("--rehearsal: %w", err)
 	}
-	target.Key = origin.Key
-	control, err := target.Locations[0].ReadControl(ctx, target.Key)
-	if err == nil && (len(control.Records) > 0 || name == origin.location.Name || origin.isListed(view.record, name)) {
+	target.Key, target.Locations = origin.Key, []archive.Location{{Name: name, Store: store}}
+	found, err := readContents(ctx, name, repository.Repository{Store: store, Key: target.Key})
+	if err = cmp.Or(err, found.controlErr); err == nil && (found.ledgerID != 0 || found.hasRecords || len(found.damagedBackups) > 0 || name == origin.location.Name || origin.isListed(view.record, name)) {
 		err = fmt.Errorf("--rehearsal is %s, which has an archive or the backups, expected a new location", name)
 	}
 	return target, err
@@ -181,50 +218,83 @@ func newEpochAfter(earlier string) string {
 	return repository.NewID(earlierTime.Add(time.Second))
 }
 
-func (origin *Origin) replayEpoch(ctx context.Context, view *epochView, load replay.LoadFunc) (*replay.Ledger, replay.Coverage, error) {
+// replayedEpoch is the state at the end of an epoch's readable log.
+type replayedEpoch struct {
+	*replay.Ledger
+	*replay.ArchiveSource
+	// missing describes each reason for which it may lack an acknowledged call.
+	missing []error
+}
+
+func (origin *Origin) replayEpoch(ctx context.Context, view *epochView, load replay.LoadFunc) (*replayedEpoch, error) {
 	source, err := replay.NewArchiveSource(ctx, view.Archive, origin.listBackupSnapshots(ctx, view.record), load)
 	if err != nil {
-		return nil, replay.Coverage{}, err
+		return nil, err
 	}
 	ledger, err := replay.Replay(ctx, source, view.getLayout(), runtime.GOMAXPROCS(0))
 	if err != nil {
-		return nil, replay.Coverage{}, err
+		return nil, err
+	}
+	placed, err := ReadPlacement(ledger.GetCatalog())
+	if err != nil {
+		return nil, err
+	}
+	// A running ledger may have changed its locations since the view.
+	if view.IsFenced {
+		view.comparePlacement(knownPlacement{placed, view.Epoch, "the archived catalog"})
 	}
 	coverage := source.GetCoverage()
+	replayed := &replayedEpoch{ledger, source, slices.Concat(view.listFailures(), view.missing, coverage.Missing)}
 	// Pruning keeps the newest segment, also of an idle ledger.
 	hasSegments, err := view.HasSegments(ctx)
 	if !hasSegments && coverage.HasRun && len(coverage.Missing) == 0 {
-		coverage.Missing = append(coverage.Missing, errors.New("the archive has snapshots of a running ledger, and no location has any of its log"))
+		replayed.missing = append(replayed.missing, errors.New("the archive has snapshots of a running ledger, and no location has any of its log"))
 	}
-	return ledger, coverage, err
+	return replayed, err
 }
 
-func getEndTime(coverage replay.Coverage) time.Time {
-	return time.UnixMilli(slices.Max(slices.Collect(maps.Values(coverage.EndTimesUnixMs)))).UTC()
-}
-
-func newMissingBoundError(missing []error, coverage replay.Coverage) error {
+func formatEndTimes(coverage replay.Coverage) string {
 	var endTimes strings.Builder
 	for _, id := range slices.Sorted(maps.Keys(coverage.EndTimesUnixMs)) {
 		fmt.Fprintf(&endTimes, "\n  %s: %s", id, time.UnixMilli(coverage.EndTimesUnixMs[id]).UTC().Format(time.RFC3339))
 	}
-	return fmt.Errorf("%w\nThe readable log of each group ends at:%s\nRecover what is missing, or bound what the ledger did after "+
-		"those times with --unrecorded-share, --unrecorded-patients and --unrecorded-rounds", errors.Join(missing...), &endTimes)
+	return endTimes.String()
+}
+
+// newReport must follow the restore commands.
+func newReport(target archive.Archive, replayed *replayedEpoch, summary replay.Summary) *Report {
+	coverage := replayed.GetCoverage()
+	report := &Report{
+		RestoreID: target.Epoch, Locations: listLocationNames(target.Locations), Summary: summary,
+		EndTime: getLatestEndTime(coverage), GroupEndTimes: map[string]time.Time{},
+	}
+	for id, timeUnixMs := range coverage.EndTimesUnixMs {
+		endTime := time.UnixMilli(timeUnixMs).UTC()
+		if report.GroupEndTimes[id.String()] = endTime; len(replayed.missing) > 0 && endTime.Before(report.EndTime) {
+			report.EndTime = endTime
+		}
+	}
+	for _, err := range replayed.missing {
+		report.Missing = append(report.Missing, err.Error())
+	}
+	for _, err := range slices.Concat(coverage.Damage, coverage.LostModels) {
+		report.Damage = append(report.Damage, err.Error())
+	}
+	return report
 }
 
 // writeRestore applies the restore commands, and stores their result in target. The record is last, so that an interrupted
 // call leaves nothing that a node can apply.
 func (origin *Origin) writeRestore(
-	ctx context.Context, view *epochView, target archive.Archive, ledger *replay.Ledger, coverage replay.Coverage,
-	configuration *config.Config, options Options,
+	ctx context.Context, view *epochView, target archive.Archive, replayed *replayedEpoch, configuration *config.Config, options Options,
 ) (*Report, error) {
-	catalog := ledger.GetCatalog()
+	catalog, coverage := replayed.GetCatalog(), replayed.GetCoverage()
 	earlier := &statev1.BackupIndex{Id: cmp.Or(view.Epoch, "archive"), SourceId: view.Epoch, Manifest: view.record.GetRestore().GetManifest()}
 	err := adoptRecordedManifests(configuration, earlier, catalog.ReadManifest(0), catalog.ListManifestDigests(), options.IgnoresMissingManifest)
 	if err != nil {
 		return nil, err
 	}
-	result, err := ledger.Restore(ctx, replay.Plan{
+	result, err := replayed.Restore(ctx, replay.Plan{
 		RestoreID: target.Epoch, UnarchivedBillionths: coverage.UnarchivedBillionths, Secret: []byte(rand.Text() + rand.Text()),
 		Bound: options.Bound, WithdrawnDigests: options.WithdrawnDigests,
 		Caller: &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: time.Now().UnixNano()},
@@ -251,7 +321,7 @@ func (origin *Origin) writeRestore(
 	if err := writeSnapshots(ctx, target, result); err != nil {
 		return nil, err
 	}
-	report := &Report{target.Epoch, listLocationNames(target.Locations), getEndTime(coverage), "", result.Summary}
+	report := newReport(target, replayed, result.Summary)
 	// The restored ledger may keep any one of these locations. A rehearsal reads its history from the archive.
 	if options.RehearsalLocation == "" {
 		roots, err := readSealedRoots(result.Stores)

@@ -3,11 +3,17 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/archive/history"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
 // Verification describes an archive from which every group can be restored.
@@ -20,9 +26,12 @@ type Verification struct {
 
 // VerifyArchive performs a restore without writing to any location, and checks each location's own copy of every object
 // that the restore needs. The ledger may be running. The error names each missing or damaged object with its location.
-// It comes with a result if a restore would still lose nothing.
-func (origin *Origin) VerifyArchive(ctx context.Context) (*Verification, error) {
-	view, err := origin.findEpoch(ctx, (*epochView).selectServed)
+// It comes with a result if a restore would still lose nothing. configuration may be nil, and lossTime is as in [Options].
+func (origin *Origin) VerifyArchive(ctx context.Context, configuration *config.Config, lossTime time.Time) (*Verification, error) {
+	// maxDamageCount bounds the error of a location that fails during the verification.
+	const maxDamageCount = 1000
+	startTime := time.Now()
+	view, err := origin.findServedEpoch(ctx, configuration)
 	if err != nil {
 		return nil, err
 	}
@@ -30,25 +39,82 @@ func (origin *Origin) VerifyArchive(ctx context.Context) (*Verification, error) 
 	if err != nil {
 		return nil, err
 	}
+	if err := origin.checkNotRemoved(ctx, view); err != nil {
+		damage = append(damage, err)
+	}
 	var verification *Verification
 	err = runWithScratchSpace(ctx, func(ctx context.Context, load replay.LoadFunc) error {
-		ledger, coverage, err := origin.replayEpoch(ctx, view, load)
+		replayed, err := origin.replayEpoch(ctx, view, load)
 		if err != nil {
 			return err
 		}
-		result, err := ledger.Restore(ctx, replay.Plan{RestoreID: "verification", Secret: make([]byte, decision.SaltKeySize)})
+		result, err := replayed.Restore(ctx, replay.Plan{RestoreID: "verification", Secret: make([]byte, decision.SaltKeySize)})
 		if err != nil {
 			return err
 		}
-		verification = &Verification{listLocationNames(view.Locations), getEndTime(coverage), result.PatientCount}
+		coverage := replayed.GetCoverage()
+		verification = &Verification{listLocationNames(view.Locations), getLatestEndTime(coverage), result.PatientCount}
+		damage = append(damage, coverage.Damage...)
 		roots, err := readSealedRoots(result.Stores)
-		loss, checkErr := roots.checkHistory(ctx, view.Archive, history.Check{ReadsAll: true, ReportDamage: func(err error) { damage = append(damage, err) }})
-		return errors.Join(append(append(view.listFailures(), coverage.Missing...), err, loss, checkErr)...)
+		loss, checkErr := roots.checkHistory(ctx, view.Archive, history.Check{ReadsAll: true, ReportDamage: func(err error) {
+			if len(damage) < maxDamageCount {
+				damage = append(damage, err)
+			}
+		}})
+		endErr := checkEndTime(coverage, configuration, lossTime, startTime)
+		pinErr := checkPinnedVersions(ctx, view, result, !view.IsFenced && startTime.Sub(verification.EndTime) < lossTimeTolerance)
+		return errors.Join(slices.Concat(replayed.missing, coverage.LostModels, []error{endErr, pinErr, err, loss, checkErr})...)
 	})
+	damage = damage[:min(len(damage), maxDamageCount)]
 	if err != nil {
 		return nil, errors.Join(append(damage, err)...)
 	}
 	return verification, errors.Join(damage...)
+}
+
+// checkNotRemoved fails if the origin is a former location, which has only led to the current ones.
+func (origin *Origin) checkNotRemoved(ctx context.Context, view *epochView) error {
+	if origin.isListed(view.record, origin.location.Name) || !hasRun(view.record) {
+		return nil
+	}
+	// It may be a current one under another path.
+	for _, listed := range view.record.Settings.Locations {
+		if err := origin.location.CheckWritable(ctx, view.Epoch, listed.Id); !errors.Is(err, archive.ErrNoMarker) {
+			return nil
+		}
+	}
+	return fmt.Errorf("archive location %s was removed, and is no longer written: change ledger.archive.locations to %q",
+		origin.location.Name, listLocationNames(view.Locations))
+}
+
+// checkPinnedVersions names the pinned versions that result has lost, and that the archive still lacks. A running ledger
+// writes a version's weights after its pin, so it waits for them if mayBeRunning is set.
+func checkPinnedVersions(ctx context.Context, view *epochView, result *replay.Result, mayBeRunning bool) error {
+	const maxAttemptCount, delay = 15, time.Second
+	for attemptCount := 1; ; attemptCount++ {
+		var losses []error
+		for id, latestVersions := range result.LatestVersions {
+			for _, study := range slices.Sorted(maps.Keys(result.LostPinnedVersions)) {
+				if _, isOwner := latestVersions[study]; !isOwner {
+					continue
+				}
+				stored, err := view.ReadPinnedModels(ctx, uint32(id))
+				if err != nil {
+					return err
+				}
+				for _, version := range result.LostPinnedVersions[study] {
+					if !stored.HasVersion(study, version) {
+						losses = append(losses, fmt.Errorf("no location has the pinned version %d of study %q", version, study))
+					}
+				}
+			}
+		}
+		if len(losses) == 0 || !mayBeRunning || attemptCount == maxAttemptCount {
+			return errors.Join(losses...)
+		} else if err := transport.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
 }
 
 // Epoch describes the life of a ledger between two restores.

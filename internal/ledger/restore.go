@@ -1,11 +1,15 @@
 package ledger
 
 import (
+	"cmp"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -60,4 +64,11 @@ func ListKnownNodes(configuration *config.Config) (nodes []*pomonav1.LedgerNode)
 		}
 	}
 	return nodes
+}
+
+// ReadKnownPlacement returns the placement that the configured node has cached, and the restore that its data directory
+// belongs to. The placement has no ledger ID if the directory is absent or unused. The node may be running.
+func ReadKnownPlacement(configuration *config.Config) (cached *statev1.Placement, restoreID string) {
+	stored, _ := os.ReadFile(filepath.Join(configuration.Server.DataDirectory, restoreIDFileName))
+	return openPlacementCache(configuration, slog.Default()).GetPlacement(), cmp.Or(string(stored), configuration.Ledger.RestoreID)
 }

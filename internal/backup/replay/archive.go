@@ -45,6 +45,7 @@ type ArchiveSource struct {
 	load          LoadFunc
 	snapshotNames map[uint32][]archive.SnapshotName
 	backups       []Snapshot
+	models        archive.ModelReader
 
 	mutex sync.Mutex // guards the fields below
 	// snapshots has the opened snapshot of each group.
@@ -58,51 +59,67 @@ type Coverage struct {
 	UnarchivedBillionths uint64
 	// EndTimesUnixMs has the time of each group's last entry, or of its snapshot.
 	EndTimesUnixMs map[sharding.GroupID]int64
+	// EndIndexes has the log index that each group has reached.
+	EndIndexes map[sharding.GroupID]uint64
 	// HasRun is set if a snapshot is later than the start of the epoch.
 	HasRun bool
 	// Missing describes what the ledger has acknowledged and the archive lacks. A restore then needs a [Bound].
 	Missing []error
+	// Damage names the snapshots that were passed over for an older one.
+	Damage []error
+	// LostModels names the versions whose objects have no intact copy. It is complete only after [Ledger.Restore].
+	LostModels []error
 }
 
 // NewArchiveSource lists the snapshots of stored. backups are further snapshots of the same epoch.
 func NewArchiveSource(ctx context.Context, stored archive.Archive, backups []Snapshot, load LoadFunc) (*ArchiveSource, error) {
 	snapshotNames, err := stored.ListSnapshots(ctx)
 	return &ArchiveSource{
-		archive: stored, load: load, snapshotNames: snapshotNames, backups: backups,
-		snapshots: map[uint32]*statev1.ArchiveSnapshot{}, coverage: Coverage{EndTimesUnixMs: map[sharding.GroupID]int64{}},
+		archive: stored, load: load, snapshotNames: snapshotNames, backups: backups, models: stored.NewModelReader(),
+		snapshots: map[uint32]*statev1.ArchiveSnapshot{},
+		coverage:  Coverage{EndTimesUnixMs: map[sharding.GroupID]int64{}, EndIndexes: map[sharding.GroupID]uint64{}},
 	}, err
 }
 
 // GetCoverage must follow [Replay].
 func (source *ArchiveSource) GetCoverage() Coverage { return source.coverage }
 
-// OpenSnapshot implements [Source], with the newest snapshot that has no damage.
+// OpenSnapshot implements [Source], with the newest snapshot that has no damage. It passes over none that is unreadable.
 func (source *ArchiveSource) OpenSnapshot(ctx context.Context, id sharding.GroupID) (statestore.Store, error) {
-	var candidates []Snapshot
-	var damage []error
+	type candidate struct {
+		Snapshot
+		index uint64
+		err   error
+	}
+	var candidates []candidate
 	for _, name := range source.snapshotNames[uint32(id)] {
 		snapshot, err := source.readSnapshot(ctx, name)
-		if err == nil {
-			candidates = append(candidates, snapshot)
-		} else if damage = append(damage, err); !repository.IsDamage(err) {
-			return nil, err
-		}
+		candidates = append(candidates, candidate{snapshot, name.Index, err})
 	}
-	precedesWaits := len(candidates) > 0 && candidates[0].PrecedesWaits
+	newest := slices.IndexFunc(candidates, func(listed candidate) bool { return listed.err == nil })
+	precedesWaits := newest >= 0 && candidates[newest].PrecedesWaits
 	for _, backup := range source.backups {
 		if backup.Group.GroupId == uint32(id) {
-			candidates = append(candidates, backup)
+			candidates = append(candidates, candidate{backup, backup.Index, nil})
 		}
 	}
-	slices.SortStableFunc(candidates, func(first, second Snapshot) int { return cmp.Compare(second.Index, first.Index) })
+	slices.SortStableFunc(candidates, func(first, second candidate) int { return cmp.Compare(second.index, first.index) })
+	var damage []error
 	for _, candidate := range candidates {
-		store, err := source.load(candidate)
-		if damage = append(damage, err); repository.IsDamage(err) {
+		var store statestore.Store
+		err := candidate.err
+		if err == nil {
+			store, err = source.load(candidate.Snapshot)
+		}
+		if repository.IsDamage(err) {
+			damage = append(damage, fmt.Errorf("the snapshot of %s at index %d is damaged: %w", id, candidate.index, err))
 			continue
+		} else if err != nil {
+			return nil, err
 		}
 		source.mutex.Lock()
 		defer source.mutex.Unlock()
-		source.snapshots[uint32(id)] = candidate.ArchiveSnapshot
+		source.snapshots[uint32(id)], source.coverage.Damage = candidate.ArchiveSnapshot, append(source.coverage.Damage, damage...)
 		if len(source.snapshotNames[uint32(id)]) == 0 {
 			// No call waits for the archive before the group's first snapshot, and its absence hides any hole.
 			source.coverage.Missing = append(source.coverage.Missing, fmt.Errorf("%s has a backup, and no snapshot in the archive", id))
@@ -110,7 +127,7 @@ func (source *ArchiveSource) OpenSnapshot(ctx context.Context, id sharding.Group
 			source.coverage.Missing = append(source.coverage.Missing,
 				fmt.Errorf("the archive of %s ends during the upgrade, before its calls waited for the archive", id))
 		}
-		return store, err
+		return store, nil
 	}
 	return nil, errors.Join(append([]error{errors.New("no location has a readable snapshot")}, damage...)...)
 }
@@ -173,6 +190,7 @@ func (source *ArchiveSource) ReadLogs(ctx context.Context, ids []sharding.GroupI
 		}
 		coverage.UnarchivedBillionths = max(coverage.UnarchivedBillionths, billionths)
 		coverage.HasRun = coverage.HasRun || snapshot.Index > archive.ImportedIndex
+		coverage.EndIndexes[sharding.GroupID(groupID)] = end.Index
 		coverage.EndTimesUnixMs[sharding.GroupID(groupID)] = max(end.TimeUnixMs, snapshot.TimeUnixMs)
 	}
 	return nil
@@ -180,7 +198,12 @@ func (source *ArchiveSource) ReadLogs(ctx context.Context, ids []sharding.GroupI
 
 // ReadModel implements [Source].
 func (source *ArchiveSource) ReadModel(ctx context.Context, study string, version uint64) (weights, optimizerState []byte, err error) {
-	model, err := source.archive.ReadModel(ctx, study, version)
+	model, err := source.models.ReadModel(ctx, study, version)
+	if errors.Is(err, repository.ErrCorrupt) {
+		source.mutex.Lock()
+		defer source.mutex.Unlock()
+		source.coverage.LostModels = append(source.coverage.LostModels, fmt.Errorf("version %d of study %q is lost: %w", version, study, err))
+	}
 	if repository.IsDamage(err) {
 		return nil, nil, nil
 	}

@@ -12,6 +12,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -64,6 +65,8 @@ type Summary struct {
 	SkippedRoundCount uint64 `json:"skipped_round_count"`
 	// RewoundStudies has the version from which a study continues, if the archive lacks its latest model.
 	RewoundStudies map[string]uint64 `json:"rewound_studies,omitempty"`
+	// LostPinnedVersions has, by study, the pinned versions whose weights the archive lacks.
+	LostPinnedVersions map[string][]uint64 `json:"lost_pinned_versions,omitempty"`
 	// UnfinishedMergeCount counts the persons who are denied until the operator repeats an interrupted merge.
 	UnfinishedMergeCount int `json:"unfinished_merge_count"`
 	// ChargedShares is the share of the allowance that every patient is charged, by the policy's name.
@@ -115,7 +118,7 @@ func (ledger *Ledger) Restore(ctx context.Context, plan Plan) (*Result, error) {
 		result: Result{
 			Stores:         map[sharding.GroupID]statestore.Store{},
 			LatestVersions: map[sharding.GroupID]map[string]uint64{},
-			Summary:        Summary{RewoundStudies: map[string]uint64{}, ChargedShares: map[string]float64{}},
+			Summary:        Summary{RewoundStudies: map[string]uint64{}, LostPinnedVersions: map[string][]uint64{}, ChargedShares: map[string]float64{}},
 		},
 	}
 	if err := ledger.catalog.run(state.restoreCatalog); err != nil {
@@ -196,8 +199,10 @@ func (state *restoration) restoreDecisionGroup(ctx context.Context, restored *gr
 	slices.Sort(command.ChargingStudies)
 	command.ChargingStudies, state.firstSequences[index] = slices.Compact(command.ChargingStudies), command.FirstSequence
 
-	lostStudies := listStudies(restored)
+	lostStudies, pinnedVersions := listStudies(restored), map[string][]uint64{}
+	decisions := restored.machine.StateMachine.(*decision.Group)
 	for _, study := range lostStudies {
+		pinnedVersions[study.Name] = decisions.ListPinnedVersions(study.Name, 0)
 		studyRestore := recovery.RecoverModels(study.Name, func(version uint64) (weights, optimizerState []byte) {
 			weights, optimizerState, err := state.source.ReadModel(ctx, study.Name, version)
 			if err != nil {
@@ -226,6 +231,12 @@ func (state *restoration) restoreDecisionGroup(ctx context.Context, restored *gr
 		state.result.SkippedRoundCount += study.CurrentRound - lostStudies[position].CurrentRound
 		if study.LatestVersion != lostStudies[position].LatestVersion {
 			state.result.RewoundStudies[study.Name] = study.LatestVersion
+		}
+		keptVersions := decisions.ListPinnedVersions(study.Name, 0)
+		for _, version := range slices.Backward(pinnedVersions[study.Name]) {
+			if !slices.Contains(keptVersions, version) {
+				state.result.LostPinnedVersions[study.Name] = append(state.result.LostPinnedVersions[study.Name], version)
+			}
 		}
 	}
 	return nil

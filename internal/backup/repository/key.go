@@ -62,6 +62,9 @@ func ParseKey(file []byte) (*Key, error) {
 	return key, errors.Join(digestErr, encoderErr, decoderErr)
 }
 
+// FormatFile returns the content of the key's file.
+func (key *Key) FormatFile() []byte { return []byte(key.identity.String() + "\n") }
+
 // WithoutCompression returns the same key for sealing models. Noised weights do not compress, and the attempt would take most
 // of the time. Any key opens the result.
 func (key *Key) WithoutCompression() *Key {

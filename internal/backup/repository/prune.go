@@ -16,9 +16,10 @@ func IsDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(e
 
 // PruneBackups deletes the indexes that are older than keptCount complete backups, and returns their number. keptCount
 // must be positive. A backup is complete if the store has all of its chunks, and checkBackup reports no damage.
-// Prepared restores are not counted. [Repository.DeleteUnusedChunks] frees the space.
+// Prepared restores are not counted, and the backups of a ledger other than ledgerID are neither counted nor deleted.
+// [Repository.DeleteUnusedChunks] frees the space.
 func (repository Repository) PruneBackups(
-	ctx context.Context, keptCount int, checkBackup func(*statev1.BackupIndex) error,
+	ctx context.Context, ledgerID uint64, keptCount int, checkBackup func(*statev1.BackupIndex) error,
 ) (deletedCount int, err error) {
 	ids, err := repository.ListIDs(ctx)
 	if err != nil || len(ids) <= keptCount {
@@ -28,9 +29,13 @@ func (repository Repository) PruneBackups(
 	if err != nil {
 		return 0, err
 	}
+	isForeign := func(index *statev1.BackupIndex) bool {
+		ownerID := index.GetArchive().GetLedgerId()
+		return ownerID != 0 && ownerID != ledgerID
+	}
 	for completeCount := 0; completeCount < keptCount && len(ids) > 0; ids = ids[:len(ids)-1] {
 		index, err := repository.ReadIndex(ctx, ids[len(ids)-1])
-		if err == nil && (index.SourceId != "" || findMissingChunk(index, chunkNames) != nil) {
+		if err == nil && (index.SourceId != "" || isForeign(index) || findMissingChunk(index, chunkNames) != nil) {
 			continue
 		}
 		if err == nil {
@@ -42,12 +47,18 @@ func (repository Repository) PruneBackups(
 			return 0, err
 		}
 	}
-	for position, id := range ids {
-		if err := repository.Store.DeleteObject(ctx, path.Join(indexCollection, id)); err != nil {
-			return position, err
+	for _, id := range ids {
+		if index, err := repository.ReadIndex(ctx, id); err != nil && !IsDamage(err) {
+			return deletedCount, err
+		} else if isForeign(index) {
+			continue
 		}
+		if err := repository.Store.DeleteObject(ctx, path.Join(indexCollection, id)); err != nil {
+			return deletedCount, err
+		}
+		deletedCount++
 	}
-	return len(ids), nil
+	return deletedCount, nil
 }
 
 // DeleteUnusedChunks deletes the chunks of deleted and failed backups. It leaves them to a later call if another
@@ -64,7 +75,10 @@ func (repository Repository) DeleteUnusedChunks(ctx context.Context) error {
 	isReferenced, isDamaged := map[string]bool{}, map[string]bool{}
 	for _, id := range ids {
 		index, err := repository.ReadIndex(ctx, id)
-		if isDamaged[id] = IsDamage(err); err != nil && !isDamaged[id] {
+		if errors.Is(err, fs.ErrNotExist) {
+			// Another command is pruning, or the index is unreadable and may share any chunk.
+			return nil
+		} else if isDamaged[id] = IsDamage(err); err != nil && !isDamaged[id] {
 			return err
 		}
 		for _, chunk := range ListChunks(index) {

@@ -18,7 +18,7 @@ func newRepository(t *testing.T) Repository {
 }
 
 func pruneRepository(t *testing.T, target Repository, keptCount int) {
-	testutil.Must(target.PruneBackups(t.Context(), keptCount, func(*statev1.BackupIndex) error { return nil }))
+	testutil.Must(target.PruneBackups(t.Context(), 0, keptCount, func(*statev1.BackupIndex) error { return nil }))
 	testutil.RequireNoError(t, target.DeleteUnusedChunks(t.Context()))
 }
 
@@ -112,7 +112,7 @@ func TestPruningCountsOnlyCompleteBackups(t *testing.T) {
 	missingChunk := ListChunks(testutil.Must(target.ReadIndex(ctx, ids[truncated])))[0]
 	testutil.RequireNoError(t, target.Store.DeleteObject(ctx, formatChunkName(missingChunk)))
 	pruneWithError := func(checkErr error) (int, error) {
-		return target.PruneBackups(ctx, 2, func(index *statev1.BackupIndex) error {
+		return target.PruneBackups(ctx, 0, 2, func(index *statev1.BackupIndex) error {
 			return map[string]error{ids[rejected]: checkErr}[index.Id]
 		})
 	}

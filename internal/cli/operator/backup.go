@@ -30,7 +30,7 @@ func (app *application) newBackupCommand() *cobra.Command {
 // bindRepository adds the flags that name a repository to command, and makes run its action. Their defaults are from a
 // ledger node's configuration.
 func (app *application) bindRepository(
-	command *cobra.Command, run func(ctx context.Context, location string, source repository.Repository, arguments []string) error,
+	command *cobra.Command, run func(ctx context.Context, selected backup.Selection, arguments []string) error,
 ) {
 	var location, keyPath string
 	command.Flags().StringVar(&location, "repository", "",
@@ -57,14 +57,14 @@ func (app *application) bindRepository(
 		if err != nil {
 			return common.NewUsageError("--repository: %w", err)
 		}
-		return run(command.Context(), selected.Name, repository.Repository{Store: selected.Store, Key: key}, arguments)
+		return run(command.Context(), selected, arguments)
 	}
 }
 
 // bindOrigin is [application.bindRepository] for a command that follows the repository to the archive.
 func (app *application) bindOrigin(command *cobra.Command, run func(context.Context, *backup.Origin, []string) error) {
-	app.bindRepository(command, func(ctx context.Context, location string, source repository.Repository, arguments []string) error {
-		origin, err := backup.OpenOrigin(ctx, location, source, cmp.Or(app.ConfigPath, os.Getenv(config.EnvironmentVariable)))
+	app.bindRepository(command, func(ctx context.Context, selected backup.Selection, arguments []string) error {
+		origin, err := backup.OpenOrigin(ctx, selected, cmp.Or(app.ConfigPath, os.Getenv(config.EnvironmentVariable)))
 		if err != nil {
 			return err
 		}
@@ -132,12 +132,12 @@ environment, and optionally AWS_REGION and AWS_SESSION_TOKEN.`,
 	}
 	command.Flags().Uint32Var(&keptCount, "keep", 0,
 		"delete what is older than the newest `COUNT` complete backups; 0 deletes none")
-	app.bindRepository(command, func(ctx context.Context, _ string, target repository.Repository, _ []string) error {
+	app.bindRepository(command, func(ctx context.Context, target backup.Selection, _ []string) error {
 		loaded, err := app.LoadConfig()
 		if err != nil {
 			return err
 		}
-		creation, err := backup.Create(ctx, target, loaded, int(keptCount))
+		creation, err := backup.Create(ctx, target.Repository, loaded, int(keptCount))
 		if err != nil {
 			return err
 		} else if creation.HistoryLoss != nil {
@@ -215,11 +215,14 @@ and load each group's state from it.
 It changes nothing and needs no cluster. The replay needs as much space as the ledger, in TMPDIR.`,
 		Args: common.AllowArgument("ID"),
 	}
+	lossTime := addLossTimeFlag(command.Flags())
 	app.bindOrigin(command, func(ctx context.Context, origin *backup.Origin, arguments []string) error {
 		if len(arguments) > 0 || !origin.IsArchiveLocation() {
 			return app.verifyBackup(ctx, origin.Repository, strings.Join(arguments, ""))
 		}
-		verification, err := origin.VerifyArchive(ctx)
+		// The configuration is optional. With a node's, the archive is compared with what the nodes know.
+		loaded, _ := config.Load(app.ConfigPath)
+		verification, err := origin.VerifyArchive(ctx, loaded, *lossTime)
 		if verification == nil {
 			return err
 		} else if err != nil {

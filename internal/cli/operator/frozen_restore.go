@@ -28,7 +28,6 @@ type prepareFrozenFunc func(ctx context.Context, source repository.Repository, i
 // addFrozenRestoreFlags adds the flags that only such a backup needs, and returns the action that reads them.
 func (app *application) addFrozenRestoreFlags(flags *pflag.FlagSet) prepareFrozenFunc {
 	var evidence frozen.Evidence
-	var lossTime time.Time
 	flags.StringArrayVar(&evidence.AuditLogPaths, "audit-log", nil, "earlier backup: `FILE` from 'pomona audit export'; repeatable")
 	flags.StringArrayVar(&evidence.AccessLogPaths, "access-log", nil,
 		"earlier backup: `FILE` from 'pomona audit access --json', which names the patients of direct transactions; repeatable")
@@ -36,8 +35,6 @@ func (app *application) addFrozenRestoreFlags(flags *pflag.FlagSet) prepareFroze
 		"earlier backup: copy of a hospital's, the operator's, a researcher's or a ledger node's receipt `DIRECTORY`; repeatable")
 	flags.StringSliceVar(&evidence.PartiesWithoutReceipts, "no-receipts-from", nil,
 		"earlier backup: comma-separated `NAMES` of the hospitals, or "+receipt.OperatorParty+", that confirm they have no receipts")
-	flags.TimeVar(&lossTime, "lost-at", time.Time{}, []string{time.RFC3339},
-		"earlier backup: RFC 3339 `TIME` after which the lost ledger committed nothing (default now)")
 	return func(ctx context.Context, source repository.Repository, id string, loaded *config.Config, options backup.Options) error {
 		if ids, err := source.ListIDs(ctx); err != nil || len(ids) == 0 {
 			return cmp.Or(err, errors.New("the repository has no archive and no backup: check --repository, and that it is mounted"))
@@ -49,7 +46,7 @@ func (app *application) addFrozenRestoreFlags(flags *pflag.FlagSet) prepareFroze
 			return common.NewUsageError("--unrecorded-share and --unrecorded-patients are required for a backup of version 2 or 3")
 		}
 		worstCase := frozen.WorstCase{
-			LossTime: lossTime, AllowanceShare: options.Bound.AllowanceShare, NewPatientCount: options.Bound.NewPatientCount,
+			LossTime: options.LossTime, AllowanceShare: options.Bound.AllowanceShare, NewPatientCount: options.Bound.NewPatientCount,
 		}
 		if !flags.Changed("lost-at") {
 			worstCase.LossTime = time.Now()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/cli/common"
@@ -33,8 +34,9 @@ func (app *application) newRestorePrepareCommand() *cobra.Command {
 result there. LOCATION is any one location, or a repository of the ledger's backups. The command can be repeated until a
 node has applied a result. It needs as much space as the ledger, in TMPDIR.
 
-It asks for nothing unless a location or a part of the log is missing. The three --unrecorded flags then state the worst
-case of what is missing. Nothing can check them: values that are too low understate spend.
+If the archive ends over 15 minutes before the command, --lost-at must confirm that it is no older copy. If a location or
+a part of the log is missing, the three --unrecorded flags state the worst case of what is missing. Nothing can check
+them: values that are too low understate spend.
 
 ID, and the flags that are marked "earlier backup", apply only to a backup of version 2 or 3.`,
 		Example: `  pomona restore prepare --config ledger-1.toml
@@ -56,12 +58,15 @@ ID, and the flags that are marked "earlier backup", apply only to a backup of ve
 		"token `FILE` of further patients who have withdrawn consent; repeatable")
 	flags.BoolVar(&options.IgnoresMissingManifest, "ignore-missing-manifest", false,
 		"the publication of a manifest that the ledger records, and that no hospital has, failed")
+	flags.StringArrayVar(&options.DamagedBackups, "damaged-backup", nil, "`ID` of a damaged backup, in whose place an older one may be used; repeatable")
+	lossTime := addLossTimeFlag(flags)
 	prepareFrozen := app.addFrozenRestoreFlags(flags)
 	app.bindOrigin(command, func(ctx context.Context, origin *backup.Origin, arguments []string) error {
 		loaded, err := app.LoadConfig()
 		if err != nil {
 			return err
 		}
+		options.LossTime = *lossTime
 		encoding := loaded.Identity.GetManifest().TokenEncoding
 		for _, path := range withdrawalPaths {
 			if options.WithdrawnDigests, err = appendTokenDigests(ctx, options.WithdrawnDigests, path, encoding); err != nil {
@@ -79,6 +84,11 @@ ID, and the flags that are marked "earlier backup", apply only to a backup of ve
 		return app.PrintResult(report, func(writer io.Writer) { printRestoreReport(writer, report) })
 	})
 	return command
+}
+
+func addLossTimeFlag(flags *pflag.FlagSet) *time.Time {
+	return flags.Time("lost-at", time.Time{}, []string{time.RFC3339},
+		"RFC 3339 `TIME` after which the lost ledger committed nothing; for an earlier backup, the default is now")
 }
 
 func appendTokenDigests(
@@ -109,10 +119,24 @@ const applyAdvice = "\nTo accept this, run 'pomona restore apply' on each ledger
 func printRestoreReport(writer io.Writer, report *backup.Report) {
 	fmt.Fprintf(writer, "Restore:\t%s, in %s\nThe archive ends at:\t%s\nPatients:\t%d\n",
 		report.RestoreID, strings.Join(report.Locations, " and "), report.EndTime.Format(time.RFC3339), report.PatientCount)
+	for _, missing := range report.Missing {
+		fmt.Fprintf(writer, "Missing:\t%s\n", strings.ReplaceAll(missing, "\n", "\n\t"))
+	}
+	if len(report.Missing) > 0 {
+		for _, group := range slices.Sorted(maps.Keys(report.GroupEndTimes)) {
+			fmt.Fprintf(writer, "The log of %s ends at:\t%s\n", group, report.GroupEndTimes[group].Format(time.RFC3339))
+		}
+	}
+	for _, damage := range report.Damage {
+		fmt.Fprintf(writer, "Damage:\t%s\n", strings.ReplaceAll(damage, "\n", "\n\t"))
+	}
 	fmt.Fprintf(writer, "Holds:\t%d settled, %d charged in full\nRounds skipped:\t%d\n",
 		report.SettledHoldCount, report.ChargedHoldCount, report.SkippedRoundCount)
 	for _, name := range slices.Sorted(maps.Keys(report.RewoundStudies)) {
 		fmt.Fprintf(writer, "Study %s:\tcontinues from version %d, its newest archived model\n", name, report.RewoundStudies[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.LostPinnedVersions)) {
+		fmt.Fprintf(writer, "Study %s:\tloses the pinned versions %v, which no location has\n", name, report.LostPinnedVersions[name])
 	}
 	printUnfinishedMerges(writer, report.UnfinishedMergeCount)
 	if report.HistoryLoss != "" {

@@ -23,3 +23,10 @@ func IsAwaitedByPeers(configuration *config.Config) bool {
 		return node.ID != settings.NodeID && (record == nil || len(record.ConfirmedNonces) > 0)
 	})
 }
+
+// IsUnconfirmed reports whether the node's data directory is initialized, and has never been confirmed by the first nodes.
+// Its replicas have then never started.
+func IsUnconfirmed(configuration *config.Config) bool {
+	record, _ := readRecord(configuration)
+	return record.GetNonce() != 0 && len(record.ConfirmedNonces) == 0
+}

@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/backup/replay"
+	"github.com/pomona-consortium/pomona/internal/ledger"
+	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
+)
+
+// An older copy of the archive is consistent, and so is a location that the ledger has replaced. Only what is outside them
+// shows that they lack the newest log: the settings that a node has, a later backup, or the time.
+
+const (
+	// maxUnconfirmedAge exceeds the default time between two snapshots, which an idle ledger takes too.
+	maxUnconfirmedAge = 15 * time.Minute
+	// lossTimeTolerance covers the clocks' offset and the precision of the operator's statement.
+	lossTimeTolerance = time.Minute
+)
+
+// knownPlacement is a placement from outside the archive's records.
+type knownPlacement struct {
+	*statev1.Placement
+	epoch string
+	// source names it in an error.
+	source string
+}
+
+// findKnownPlacements returns that of the configured node's data directory, and those of the running nodes of epoch.
+// configuration may be nil, or of any role.
+func findKnownPlacements(ctx context.Context, configuration *config.Config, epoch string) (known []knownPlacement) {
+	if configuration == nil || configuration.Ledger == nil {
+		return nil
+	}
+	if cached, restoreID := ledger.ReadKnownPlacement(configuration); cached.GetLedgerId() != 0 {
+		known = append(known, knownPlacement{cached, restoreID, "data_directory " + configuration.Server.DataDirectory})
+	}
+	nodes := ledger.ListKnownNodes(configuration)
+	for index, fetched := range (keyspaceexport.Client{Dialer: configuration.NewDialer(), RestoreID: epoch}).FetchPlacements(ctx, nodes) {
+		// A running ledger is about to write the record of a pending change.
+		if change := fetched.GetArchive().GetChange(); fetched.GetLedgerId() != 0 && (change == nil || change.Error != "") {
+			known = append(known, knownPlacement{fetched, epoch, fmt.Sprintf("the running node %d", nodes[index].Id)})
+		}
+	}
+	return known
+}
+
+// findServedEpoch returns the latest epoch that can have served, compared with what the nodes of configuration know.
+func (origin *Origin) findServedEpoch(ctx context.Context, configuration *config.Config) (*epochView, error) {
+	view, err := origin.findEpoch(ctx, (*epochView).selectServed)
+	if err != nil {
+		return nil, err
+	}
+	if origin.knownPlacements = findKnownPlacements(ctx, configuration, view.Epoch); len(origin.knownPlacements) == 0 {
+		return view, nil
+	}
+	// The ledger may have changed its locations since the first view.
+	return origin.findEpoch(ctx, (*epochView).selectServed)
+}
+
+// comparePlacement adds to the view's failures each location of known that its older record does not lead to.
+func (view *epochView) comparePlacement(known knownPlacement) {
+	settings, recorded := known.GetArchive(), view.record.GetSettings()
+	switch {
+	case known.GetLedgerId() != view.record.LedgerId || settings.GetVersion() == 0 || known.epoch < view.Epoch:
+		return
+	case known.epoch > view.Epoch:
+		view.missing = append(view.missing, fmt.Errorf("%s belongs to the later restore %s, of which the archive has nothing", known.source, known.epoch))
+		return
+	case settings.Version <= recorded.GetVersion():
+		return
+	}
+	for _, listed := range settings.Locations {
+		// The record of a backup or of a restore has no IDs.
+		if !slices.ContainsFunc(recorded.GetLocations(), func(other *pomonav1.ArchiveLocation) bool {
+			return other.Name == listed.Name && (other.Id == listed.Id || other.Id == 0)
+		}) {
+			view.failures[listed.Name] = fmt.Errorf("archive location %s: %s has it in version %d of the archive's settings, but the "+
+				"locations that were read end at version %d, and lack the later log. Put it in ledger.archive.locations, or pass it as --repository",
+				listed.Name, known.source, settings.Version, recorded.GetVersion())
+		}
+	}
+}
+
+func getLatestEndTime(coverage replay.Coverage) time.Time {
+	return time.UnixMilli(slices.Max(slices.Collect(maps.Values(coverage.EndTimesUnixMs)))).UTC()
+}
+
+// errUnconfirmedEnd is in the result of checkEndTime that only the time of the loss can settle.
+var errUnconfirmedEnd = errors.New("nothing confirms that the ledger did no more")
+
+// checkEndTime returns nil if the archive reaches lossTime or, if that is zero, is as recent at startTime as a running ledger's.
+func checkEndTime(coverage replay.Coverage, configuration *config.Config, lossTime, startTime time.Time) error {
+	endTime, maxAge := getLatestEndTime(coverage), maxUnconfirmedAge
+	if configuration != nil && configuration.Ledger != nil && configuration.Ledger.Archive != nil {
+		maxAge = max(maxAge, configuration.Ledger.Archive.GetSnapshotInterval()*3/2)
+	}
+	switch {
+	case lossTime.IsZero() && startTime.Sub(endTime) <= maxAge:
+		return nil
+	case lossTime.IsZero():
+		return fmt.Errorf("the archive ends at %s, %v ago, and %w. A location may be an older copy, or one that was replaced. "+
+			"Take the time of the loss from monitoring or the nodes' logs, and pass it as --lost-at",
+			endTime.Format(time.RFC3339), startTime.Sub(endTime).Round(time.Second), errUnconfirmedEnd)
+	case lossTime.Sub(endTime) > lossTimeTolerance:
+		return fmt.Errorf("the archive ends at %s, %v before --lost-at. Unless the ledger was idle in that time, every location lacks the newest log",
+			endTime.Format(time.RFC3339), lossTime.Sub(endTime).Round(time.Second))
+	}
+	return nil
+}
+
+// checkSkippedBackups refuses to restore any group to a state before a backup that the operator takes for intact, because
+// the operator's bound starts at that backup.
+func (origin *Origin) checkSkippedBackups(view *epochView, coverage replay.Coverage, options Options) error {
+	errsByID := maps.Clone(origin.damagedBackups)
+	for _, index := range origin.backups {
+		for groupID, logIndex := range index.Archive.LogIndexes {
+			if index.Archive.Epoch == view.Epoch && coverage.EndIndexes[sharding.GroupID(groupID)] < logIndex {
+				errsByID[index.Id] = errors.Join(coverage.Damage...)
+			}
+		}
+	}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(errsByID))) {
+		if !slices.Contains(options.DamagedBackups, id) {
+			return fmt.Errorf("backup %s is damaged, and nothing else has all that it had: %w\nThe readable log of each group ends at:%s\n"+
+				"Recover it, or pass --damaged-backup %s, and bound what the ledger did after those times", id, errsByID[id], formatEndTimes(coverage), id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package backup_test
+
+import (
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// These tests check that a restore takes no older state for the newest.
+
+// shiftArchiveTimes rewrites the first epoch's snapshots and log, as if the ledger had run earlier by offset.
+func (cluster *fixture) shiftArchiveTimes(offset time.Duration) {
+	t, ctx := cluster.t, cluster.t.Context()
+	key := testutil.Must(repository.ParseKey(testutil.Must(os.ReadFile(cluster.GetArchiveKeyPath()))))
+	stored := archive.Archive{Key: key, Locations: testutil.Must(archive.OpenLocations(cluster.GetArchivePath()))}
+	for _, path := range listMatches(t, cluster.GetArchivePath(), "log-0/[0-9]*") {
+		name := archive.SegmentName(filepath.Base(path))
+		segment := testutil.Must(stored.ReadSegment(ctx, name))
+		segment.TimeUnixMs -= offset.Milliseconds()
+		testutil.RequireErrorText(t, stored.Locations[0].WriteSegment(ctx, "", 0, testutil.Must(stored.SealSegment(name, segment))), "no marker")
+	}
+	oldPaths := listMatches(t, cluster.GetArchivePath(), "snapshots-0/[0-9]*")
+	for _, names := range testutil.Must(stored.ListSnapshots(ctx)) {
+		snapshot := testutil.Must(stored.ReadSnapshot(ctx, names[0]))
+		space := stored.OpenKeySpace(ctx, snapshot)
+		snapshot.TimeUnixMs -= offset.Milliseconds()
+		testutil.Must(stored.WriteSnapshot(ctx, snapshot, nil, space.CopyPairs))
+	}
+	for _, path := range oldPaths {
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+}
+
+func TestArchiveThatEndsLongAgoNeedsTheTimeOfTheLoss(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, singleNodeTopology)
+	cluster.waitForCompleteArchive()
+	cluster.enrollTokens("standard", makeTokens("patient", 1))
+	cluster.destroyLedger()
+	cluster.shiftArchiveTimes(24 * time.Hour)
+	lateLoss := "--lost-at=" + time.Now().Format(time.RFC3339)
+	_, err := cluster.runCommand("ledger-1", "backup", "verify")
+	testutil.RequireErrorText(t, err, "pass it as --lost-at")
+	_, err = cluster.prepareRestore()
+	testutil.RequireErrorText(t, err, "pass it as --lost-at")
+	_, err = cluster.prepareRestore(lateLoss)
+	testutil.RequireErrorText(t, err, "every location lacks the newest log")
+	report := testutil.Must(cluster.prepareRestore(append(zeroBound, lateLoss)...))
+	if len(report.Missing) != 1 {
+		t.Errorf("report is %+v, expected it to name the missing time", report)
+	}
+	matchingLoss := "--lost-at=" + report.GroupEndTimes["catalog"].Format(time.RFC3339)
+	testutil.Must(cluster.runCommand("ledger-1", "backup", "verify", matchingLoss))
+	if report := testutil.Must(cluster.prepareRestore(matchingLoss)); len(report.Missing) > 0 || report.PatientCount != 1 {
+		t.Errorf("report is %+v, expected a complete restore", report)
+	}
+}
+
+func TestNodesAndDisksRevealAReplacedLocation(t *testing.T) {
+	t.Parallel()
+	replaced, successor, oldCopy := filepath.Join(t.TempDir(), "archive"), t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	cluster, tokens := startFixture(t, singleNodeTopology, replaced), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	cluster.waitForCompleteArchive()
+	testutil.RequireNoError(t, os.Rename(replaced, oldCopy))
+	testutil.Must(cluster.runCommand("admin", "archive", "remove", replaced, "--lost", "--replacement", successor))
+	cluster.withdrawConsent(tokens[0])
+	cluster.waitForCompleteArchive()
+
+	// The ledger cannot update the old location under another path.
+	_, err := cluster.runCommand("ledger-1", "backup", "verify", "--repository", oldCopy)
+	testutil.RequireErrorText(t, err, "archive location "+successor+": the running node 1 has it")
+	testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop())
+	testutil.RequireNoError(t, os.RemoveAll(replaced))
+	testutil.RequireNoError(t, os.Rename(oldCopy, replaced))
+	_, err = cluster.prepareRestore()
+	testutil.RequireErrorText(t, err, "archive location "+successor+": data_directory")
+	testutil.Must(cluster.prepareRestore("--repository", successor))
+}
+
+func TestDamagedNewestBackupIsNotPassedOverSilently(t *testing.T) {
+	t.Parallel()
+	cluster, tokens := startFixture(t, singleNodeTopology), makeTokens("patient", 20)
+	cluster.enrollTokens("standard", tokens[:10])
+	source := cluster.openRepository()
+	older := testutil.Must(source.ReadIndex(t.Context(), cluster.createBackup()))
+	cluster.enrollTokens("standard", tokens[10:])
+	newer := testutil.Must(source.ReadIndex(t.Context(), cluster.createBackup()))
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(cluster.GetArchivePath()))
+	for _, group := range newer.Groups {
+		for _, chunk := range group.Chunks {
+			if group.GroupId == uint32(sharding.MakeShardID(0)) && chunk.BackupId == newer.Id {
+				removeMatches(t, cluster.workDirectory, "repository/chunks/"+newer.Id+"."+hex.EncodeToString(chunk.Digest))
+			}
+		}
+	}
+	flags := slices.Concat(zeroBound, []string{"--repository=repository", "--key=key", "--lost-location", cluster.GetArchivePath()})
+	_, err := cluster.prepareRestore(flags...)
+	testutil.RequireErrorText(t, err, "pass --damaged-backup "+newer.Id)
+	report := testutil.Must(cluster.prepareRestore(append(flags, "--damaged-backup", newer.Id)...))
+	if report.EndTime.UnixMilli() != older.StartTimeUnixMs || report.GroupEndTimes["shard 1"].UnixMilli() != newer.StartTimeUnixMs ||
+		!strings.Contains(strings.Join(report.Damage, ""), "the snapshot of shard 0") {
+		t.Errorf("report is %+v, expected the older backup's time for shard 0, and its damage", report)
+	}
+}
+
+func TestDamagedRecordMattersOnlyIfNoCopyOrEpochReplacesIt(t *testing.T) {
+	t.Parallel()
+	first, second := t.TempDir(), t.TempDir()
+	cluster, tokens := startFixture(t, singleNodeTopology, first, second), makeTokens("patient", 1)
+	damageRecords := func(location, epoch string) {
+		for _, path := range listMatches(t, location, "control/record.*."+epoch) {
+			testutil.RequireNoError(t, os.Truncate(path, 100))
+		}
+	}
+	cluster.enrollTokens("standard", tokens)
+	cluster.destroyLedger()
+	damageRecords(second, "0")
+	_, err := cluster.runCommand("ledger-1", "backup", "verify")
+	testutil.RequireErrorText(t, err, "would lose nothing, but these copies are missing or damaged:")
+	testutil.RequireErrorText(t, err, "control/record.")
+	epoch := cluster.restoreLedger().RestoreID
+	cluster.withdrawConsent(tokens[0])
+	cluster.destroyLedger()
+
+	path := slices.Max(listMatches(t, second, "control/record.*."+epoch))
+	intact := testutil.Must(os.ReadFile(path))
+	damageRecords(first, epoch)
+	damageRecords(second, epoch)
+	_, err = cluster.prepareRestore("--repository", first)
+	testutil.RequireErrorText(t, err, "no location has an intact copy of the ledger's newest record")
+
+	testutil.RequireNoError(t, os.WriteFile(path, intact, 0o600))
+	cluster.restoreLedger()
+	if !cluster.getBudget(tokens[0]).ConsentWithdrawn {
+		t.Error("the restore has undone a withdrawal of the second epoch")
+	}
+}

@@ -77,7 +77,7 @@ func TestArchiveAndBackupOfFourthReleaseRestore(t *testing.T) {
 			t.Parallel()
 			cluster, truth := openStoredBackup(t, fourthReleasePath)
 			cluster.eraseDisks(cluster.LedgerNodes...)
-			testutil.Must(cluster.prepareRestore(flags...))
+			testutil.Must(cluster.prepareRestore(append(flags, "--lost-at", truth.LostAt)...))
 			cluster.restoreNodes(cluster.LedgerNodes, flags...)
 			cluster.checkFourthReleaseState(truth, shareUnits)
 			if study := cluster.getStudy(); study.State != pomonav1.StudyState_STUDY_STATE_PAUSED || study.LatestVersion != truth.LatestVersion {

@@ -52,7 +52,7 @@ func (process *Process) adaptConfigToBinary() error {
 		return nil //nolint:nilerr // The process reports what is wrong with its configuration.
 	}
 	process.adaptedBinaryPath = process.binaryPath
-	isEarlier, isForEarlier := process.isEarlierRelease(), file.Zone == "" && (file.Ledger == nil || file.Ledger.Archive == nil)
+	isEarlier, isForEarlier := PrecedesFourthVersion(process.binaryPath, process.options.Environment...), file.Zone == "" && (file.Ledger == nil || file.Ledger.Archive == nil)
 	archive, zone := process.archive, process.Zone
 	if isEarlier == isForEarlier {
 		return nil
@@ -70,12 +70,13 @@ func (process *Process) adaptConfigToBinary() error {
 	return os.WriteFile(process.ConfigPath, append([]byte(generatedFileHeader), text...), privateFileMode)
 }
 
-// isEarlierRelease reports whether the process's binary says that it precedes the archive.
-func (process *Process) isEarlierRelease() bool {
+// PrecedesFourthVersion reports whether the binary, run with the further variables of environment, says that it precedes the
+// archive and the naming of a ledger.
+func PrecedesFourthVersion(binaryPath string, environment ...string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
-	command := exec.CommandContext(ctx, process.binaryPath, "version", "--json")
-	command.Env = append(os.Environ(), process.options.Environment...)
+	command := exec.CommandContext(ctx, binaryPath, "version", "--json")
+	command.Env = append(os.Environ(), environment...)
 	var version struct {
 		ClusterVersion uint32 `json:"cluster_version"`
 	}

@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) (record *history.History, err err
 		WindowRecords:    options.WindowRecords,
 		WindowMinAgeS:    min(options.WindowRecords, minWindowAgeS),
 		ConfigureProcess: limitCPUs(topology, options.LedgerCPUs, meter.addMetricsAddresses(injector.ConfigureProcess)),
-		OmitsLedgerID:    options.Upgrade.OldBinaryPath != "",
+		OmitsLedgerID:    options.Upgrade.OldBinaryPath != "" && localcluster.PrecedesFourthVersion(options.Upgrade.OldBinaryPath),
 	}
 	if err := injector.ConfigureArchive(&clusterOptions); err != nil {
 		return nil, err

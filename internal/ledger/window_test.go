@@ -55,6 +55,8 @@ func TestRetriesAfterTheWindowFindTheCommit(t *testing.T) {
 	testutil.Must(f.hospital.CommitBudget(f.ctx, commit))
 	f.appendRecords("later-")
 	f.waitUntilDropped(1)
+	checkError(t, getError(f.hospital.ReserveBudget(f.ctx, reserve)), apierror.Stale, "before the ledger's window of keys")
+	f.checkBudget(charged, costUnits, 0)
 
 	// The restart empties the node's cache of tokens.
 	f.StopNodes(shardNodeID, catalogNodeID)

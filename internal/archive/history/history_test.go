@@ -85,7 +85,8 @@ func TestStoredStateIsBoundedByTheWindow(t *testing.T) {
 		}
 		testutil.RequireNoError(t, f.runSealer())
 		f.restart()
-		keyCounts = append(keyCounts, len(slices.DeleteFunc(slices.Collect(maps.Keys(f.sealing.store)), func(key string) bool { return key[0] == 'q' })))
+		// These keys have no time, so each leaves its digest. TestKeysWithATimeTakeNoSpace has the others.
+		keyCounts = append(keyCounts, len(f.sealing.store)-f.countRememberedKeys())
 	}
 	if keyCounts[1] > keyCounts[0]*5/4 || keyCounts[1] > len(f.plain.store)/3 {
 		t.Errorf("the group has %v keys, and one that seals nothing has %d", keyCounts, len(f.plain.store))
@@ -338,7 +339,9 @@ func TestKeysOutsideTheWindow(t *testing.T) {
 	f.restart()
 
 	f.apply(openings["203"])
-	for _, open := range []*statev1.OpenTransaction{openings[timed], openings[ahead], f.makeOpening(strings.ToUpper(makeUUIDv7(startTime, 10)))} {
+	for _, open := range []*statev1.OpenTransaction{
+		openings[timed], openings[ahead], openings[farAhead], openings["plain"], f.makeOpening(strings.ToUpper(makeUUIDv7(startTime, 10))),
+	} {
 		if _, err := f.applyToSealing(open); apierror.GetReason(err) != apierror.Stale || !strings.Contains(err.Error(), "window of keys") {
 			t.Errorf("the error for key %s is %v, expected a refusal", open.Id.Key, err)
 		}
@@ -346,9 +349,6 @@ func TestKeysOutsideTheWindow(t *testing.T) {
 	// A key of a wrong clock does not make the group refuse recent keys.
 	f.apply(f.makeOpening(makeUUIDv7(f.now.Add(-11*time.Hour), 11)))
 	f.compareQuery(decision.MakeTransactionSubject(openings["plain"].Id))
-	if result, err := f.applyToSealing(openings["plain"]); err != nil || result.Outcome.State != pomonav1.OutcomeState_OUTCOME_STATE_OPEN {
-		t.Errorf("a forgotten key without a time has the result %v, expected a new transaction", result)
-	}
 }
 
 // hungLocation counts its reads, each of which would cost a caller a timeout.

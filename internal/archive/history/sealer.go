@@ -83,7 +83,9 @@ func (sealer *Sealer) RunStep(ctx context.Context, now time.Time) (hasWorked boo
 	}
 	sealer.advanceSettledCount(state)
 	// A failure to drop must not stop the sealing, on which quick lookups depend.
+	hasRemembered, rememberErr := sealer.rememberKeys(ctx, state)
 	hasDropped, dropErr := sealer.dropRecords(ctx, state, now)
+	hasWorked, dropErr = hasRemembered || hasDropped, errors.Join(rememberErr, dropErr)
 	roots, end := state.Sealed.GetRoots(), decision.GetSealedEnd(state.Sealed)
 	var build func(*treeWriter) (*statev1.HistoryObject, error)
 	switch {
@@ -96,7 +98,7 @@ func (sealer *Sealer) RunStep(ctx context.Context, now time.Time) (hasWorked boo
 			return sealer.sealRecords(ctx, writer, state, now)
 		}
 	default:
-		return hasDropped, dropErr
+		return hasWorked, dropErr
 	}
 	// A root is the only way to the records below it, some of which may be dropped. So it needs as many copies as they do.
 	store, locationCount := sealer.OpenStore(ctx)
@@ -112,7 +114,7 @@ func (sealer *Sealer) RunStep(ctx context.Context, now time.Time) (hasWorked boo
 		seal := &statev1.DecisionCommand_SealHistory{SealHistory: &statev1.SealHistory{Root: root}}
 		err = sealer.Propose(ctx, &statev1.DecisionCommand{Operation: seal})
 	}
-	return hasDropped || err == nil, errors.Join(dropErr, err)
+	return hasWorked || err == nil, errors.Join(dropErr, err)
 }
 
 // checkLocations fails unless minCount of the locations of used still count. One that has lost its mount meanwhile

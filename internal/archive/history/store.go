@@ -14,6 +14,7 @@
 // a copy can skip it.
 //
 //	sealer.go   [Sealer] seals, merges indexes, and drops sealed records from the replicas
+//	keys.go     [Sealer] also gives the group the keys that version 4 has dropped
 //	reader.go   [Reader] completes the answers to queries
 //	check.go    [Store.CheckTree] finds damage, and copies what a location lacks
 package history

@@ -18,7 +18,7 @@ func (service *Service) findDroppedOutcome(
 		return outcome, err
 	}
 	operation := &statev1.DecisionQuery_GetOutcome{GetOutcome: decision.MakeTransactionSubject(id)}
-	// A group delegates the keys that it has dropped, like any that it lacks.
+	// A group delegates a key that version 4 has dropped, until it has remembered it.
 	for _, group := range service.getLayout().ListPossibleOwners(id.Key) {
 		result, searchErr := service.router.QueryDecisions(ctx, group, &statev1.DecisionQuery{Operation: operation, FindsDroppedKey: true})
 		if result.Reservation != nil {

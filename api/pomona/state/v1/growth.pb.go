@@ -152,8 +152,11 @@ func (x *FindOwner) GetHospital() string {
 type DelegationRecord struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	DecisionGroupCounts []uint32               `protobuf:"varint,1,rep,packed,name=decision_group_counts,json=decisionGroupCounts,proto3" json:"decision_group_counts,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For each count: the group's min_key_time_unix_ms when it applied that
+	// command. It keeps every older key.
+	MinKeyTimesUnixMs []int64 `protobuf:"varint,2,rep,packed,name=min_key_times_unix_ms,json=minKeyTimesUnixMs,proto3" json:"min_key_times_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DelegationRecord) Reset() {
@@ -189,6 +192,13 @@ func (*DelegationRecord) Descriptor() ([]byte, []int) {
 func (x *DelegationRecord) GetDecisionGroupCounts() []uint32 {
 	if x != nil {
 		return x.DecisionGroupCounts
+	}
+	return nil
+}
+
+func (x *DelegationRecord) GetMinKeyTimesUnixMs() []int64 {
+	if x != nil {
+		return x.MinKeyTimesUnixMs
 	}
 	return nil
 }
@@ -260,9 +270,10 @@ const file_pomona_state_v1_growth_proto_rawDesc = "" +
 	"\tFindOwner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eis_transaction\x18\x02 \x01(\bR\risTransaction\x12\x1a\n" +
-	"\bhospital\x18\x03 \x01(\tR\bhospital\"F\n" +
+	"\bhospital\x18\x03 \x01(\tR\bhospital\"x\n" +
 	"\x10DelegationRecord\x122\n" +
-	"\x15decision_group_counts\x18\x01 \x03(\rR\x13decisionGroupCounts\"D\n" +
+	"\x15decision_group_counts\x18\x01 \x03(\rR\x13decisionGroupCounts\x120\n" +
+	"\x15min_key_times_unix_ms\x18\x02 \x03(\x03R\x11minKeyTimesUnixMs\"D\n" +
 	"\n" +
 	"ReplicaSet\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12\x1b\n" +

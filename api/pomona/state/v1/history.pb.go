@@ -251,8 +251,11 @@ type SealedHistory struct {
 	LastRestrictedSha256 []byte `protobuf:"bytes,5,opt,name=last_restricted_sha256,json=lastRestrictedSha256,proto3" json:"last_restricted_sha256,omitempty"`
 	// A new key that is a UUIDv7 must have at least this time.
 	MinKeyTimeUnixMs int64 `protobuf:"varint,6,opt,name=min_key_time_unix_ms,json=minKeyTimeUnixMs,proto3" json:"min_key_time_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The keys of this many of the newest dropped records are refused for good.
+	// Version 4 dropped the older ones.
+	RememberedCount uint64 `protobuf:"varint,7,opt,name=remembered_count,json=rememberedCount,proto3" json:"remembered_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SealedHistory) Reset() {
@@ -323,6 +326,13 @@ func (x *SealedHistory) GetLastRestrictedSha256() []byte {
 func (x *SealedHistory) GetMinKeyTimeUnixMs() int64 {
 	if x != nil {
 		return x.MinKeyTimeUnixMs
+	}
+	return 0
+}
+
+func (x *SealedHistory) GetRememberedCount() uint64 {
+	if x != nil {
+		return x.RememberedCount
 	}
 	return 0
 }
@@ -528,6 +538,69 @@ func (x *DropHistory) GetMaxKeyTimeUnixMs() int64 {
 	return 0
 }
 
+// RememberKeys refuses for good the keys of the dropped records that precede
+// those of remembered_count. Its proposer has read them from the archive.
+type RememberKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	EndPosition   uint64                 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	// The transaction_digest of each record's ID, unless its time refuses it.
+	KeyDigests    [][]byte `protobuf:"bytes,3,rep,name=key_digests,json=keyDigests,proto3" json:"key_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RememberKeys) Reset() {
+	*x = RememberKeys{}
+	mi := &file_pomona_state_v1_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RememberKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RememberKeys) ProtoMessage() {}
+
+func (x *RememberKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RememberKeys.ProtoReflect.Descriptor instead.
+func (*RememberKeys) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RememberKeys) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *RememberKeys) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *RememberKeys) GetKeyDigests() [][]byte {
+	if x != nil {
+		return x.KeyDigests
+	}
+	return nil
+}
+
 // ReadHistory returns the group's SealedHistory, and a page of its stored
 // records in each range.
 type ReadHistory struct {
@@ -542,7 +615,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +627,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +640,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadHistory) GetFirstPosition() uint64 {
@@ -611,14 +684,17 @@ type HistoryPage struct {
 	AccessRecords [][]byte `protobuf:"bytes,5,rep,name=access_records,json=accessRecords,proto3" json:"access_records,omitempty"`
 	Sequences     []uint64 `protobuf:"varint,6,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	// The queues that are not empty, in order of shard.
-	Queues        []*QueueRange `protobuf:"bytes,7,rep,name=queues,proto3" json:"queues,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Queues []*QueueRange `protobuf:"bytes,7,rep,name=queues,proto3" json:"queues,omitempty"`
+	// The dropped records before this position need RememberKeys. It is zero
+	// before the group has entered version 5.
+	ForgottenCount uint64 `protobuf:"varint,8,opt,name=forgotten_count,json=forgottenCount,proto3" json:"forgotten_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +706,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +719,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryPage) GetSealed() *SealedHistory {
@@ -695,6 +771,13 @@ func (x *HistoryPage) GetQueues() []*QueueRange {
 	return nil
 }
 
+func (x *HistoryPage) GetForgottenCount() uint64 {
+	if x != nil {
+		return x.ForgottenCount
+	}
+	return 0
+}
+
 // QueueRange is the half-open range of the decisions that a shard has yet to
 // confirm, by position in its queue.
 type QueueRange struct {
@@ -708,7 +791,7 @@ type QueueRange struct {
 
 func (x *QueueRange) Reset() {
 	*x = QueueRange{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +803,7 @@ func (x *QueueRange) String() string {
 func (*QueueRange) ProtoMessage() {}
 
 func (x *QueueRange) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +816,7 @@ func (x *QueueRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueRange.ProtoReflect.Descriptor instead.
 func (*QueueRange) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QueueRange) GetShard() uint32 {
@@ -767,7 +850,7 @@ type DeriveSalts struct {
 
 func (x *DeriveSalts) Reset() {
 	*x = DeriveSalts{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +862,7 @@ func (x *DeriveSalts) String() string {
 func (*DeriveSalts) ProtoMessage() {}
 
 func (x *DeriveSalts) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +875,7 @@ func (x *DeriveSalts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveSalts.ProtoReflect.Descriptor instead.
 func (*DeriveSalts) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeriveSalts) GetOutcomes() []*v1.Outcome {
@@ -819,7 +902,7 @@ type SealedLookup struct {
 
 func (x *SealedLookup) Reset() {
 	*x = SealedLookup{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +914,7 @@ func (x *SealedLookup) String() string {
 func (*SealedLookup) ProtoMessage() {}
 
 func (x *SealedLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +927,7 @@ func (x *SealedLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedLookup.ProtoReflect.Descriptor instead.
 func (*SealedLookup) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SealedLookup) GetHistory() *SealedHistory {
@@ -889,14 +972,15 @@ const file_pomona_state_v1_history_proto_rawDesc = "" +
 	"\x10HistoryIndexPart\x12\x1d\n" +
 	"\n" +
 	"first_term\x18\x01 \x01(\x04R\tfirstTerm\x12\x16\n" +
-	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"\xb1\x02\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"\xdc\x02\n" +
 	"\rSealedHistory\x124\n" +
 	"\x05roots\x18\x01 \x03(\v2\x1e.pomona.state.v1.HistoryObjectR\x05roots\x12)\n" +
 	"\x10dropped_position\x18\x02 \x01(\x04R\x0fdroppedPosition\x12)\n" +
 	"\x10dropped_sequence\x18\x03 \x01(\x04R\x0fdroppedSequence\x12.\n" +
 	"\x13last_dropped_sha256\x18\x04 \x01(\fR\x11lastDroppedSha256\x124\n" +
 	"\x16last_restricted_sha256\x18\x05 \x01(\fR\x14lastRestrictedSha256\x12.\n" +
-	"\x14min_key_time_unix_ms\x18\x06 \x01(\x03R\x10minKeyTimeUnixMs\"\xb9\x01\n" +
+	"\x14min_key_time_unix_ms\x18\x06 \x01(\x03R\x10minKeyTimeUnixMs\x12)\n" +
+	"\x10remembered_count\x18\a \x01(\x04R\x0frememberedCount\"\xb9\x01\n" +
 	"\fDroppedStudy\x12#\n" +
 	"\rlatest_record\x18\x01 \x01(\fR\flatestRecord\x12\x1b\n" +
 	"\tmax_round\x18\x02 \x01(\x04R\bmaxRound\x12+\n" +
@@ -910,12 +994,17 @@ const file_pomona_state_v1_history_proto_rawDesc = "" +
 	"\vlast_sha256\x18\x03 \x01(\fR\n" +
 	"lastSha256\x12#\n" +
 	"\raccess_sha256\x18\x04 \x01(\fR\faccessSha256\x12.\n" +
-	"\x14max_key_time_unix_ms\x18\x05 \x01(\x03R\x10maxKeyTimeUnixMs\"\xa1\x01\n" +
+	"\x14max_key_time_unix_ms\x18\x05 \x01(\x03R\x10maxKeyTimeUnixMs\"y\n" +
+	"\fRememberKeys\x12%\n" +
+	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12!\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12\x1f\n" +
+	"\vkey_digests\x18\x03 \x03(\fR\n" +
+	"keyDigests\"\xa1\x01\n" +
 	"\vReadHistory\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xa3\x02\n" +
+	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xcc\x02\n" +
 	"\vHistoryPage\x126\n" +
 	"\x06sealed\x18\x01 \x01(\v2\x1e.pomona.state.v1.SealedHistoryR\x06sealed\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12%\n" +
@@ -923,7 +1012,8 @@ const file_pomona_state_v1_history_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12%\n" +
 	"\x0eaccess_records\x18\x05 \x03(\fR\raccessRecords\x12\x1c\n" +
 	"\tsequences\x18\x06 \x03(\x04R\tsequences\x123\n" +
-	"\x06queues\x18\a \x03(\v2\x1b.pomona.state.v1.QueueRangeR\x06queues\"l\n" +
+	"\x06queues\x18\a \x03(\v2\x1b.pomona.state.v1.QueueRangeR\x06queues\x12'\n" +
+	"\x0fforgotten_count\x18\b \x01(\x04R\x0eforgottenCount\"l\n" +
 	"\n" +
 	"QueueRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
@@ -949,7 +1039,7 @@ func file_pomona_state_v1_history_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_history_proto_rawDescData
 }
 
-var file_pomona_state_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_pomona_state_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_pomona_state_v1_history_proto_goTypes = []any{
 	(*HistoryObject)(nil),    // 0: pomona.state.v1.HistoryObject
 	(*HistoryIndex)(nil),     // 1: pomona.state.v1.HistoryIndex
@@ -958,13 +1048,14 @@ var file_pomona_state_v1_history_proto_goTypes = []any{
 	(*DroppedStudy)(nil),     // 4: pomona.state.v1.DroppedStudy
 	(*SealHistory)(nil),      // 5: pomona.state.v1.SealHistory
 	(*DropHistory)(nil),      // 6: pomona.state.v1.DropHistory
-	(*ReadHistory)(nil),      // 7: pomona.state.v1.ReadHistory
-	(*HistoryPage)(nil),      // 8: pomona.state.v1.HistoryPage
-	(*QueueRange)(nil),       // 9: pomona.state.v1.QueueRange
-	(*DeriveSalts)(nil),      // 10: pomona.state.v1.DeriveSalts
-	(*SealedLookup)(nil),     // 11: pomona.state.v1.SealedLookup
-	(*v1.Outcome)(nil),       // 12: pomona.v1.Outcome
-	(*v1.TransactionID)(nil), // 13: pomona.v1.TransactionID
+	(*RememberKeys)(nil),     // 7: pomona.state.v1.RememberKeys
+	(*ReadHistory)(nil),      // 8: pomona.state.v1.ReadHistory
+	(*HistoryPage)(nil),      // 9: pomona.state.v1.HistoryPage
+	(*QueueRange)(nil),       // 10: pomona.state.v1.QueueRange
+	(*DeriveSalts)(nil),      // 11: pomona.state.v1.DeriveSalts
+	(*SealedLookup)(nil),     // 12: pomona.state.v1.SealedLookup
+	(*v1.Outcome)(nil),       // 13: pomona.v1.Outcome
+	(*v1.TransactionID)(nil), // 14: pomona.v1.TransactionID
 }
 var file_pomona_state_v1_history_proto_depIdxs = []int32{
 	0,  // 0: pomona.state.v1.HistoryIndex.children:type_name -> pomona.state.v1.HistoryObject
@@ -972,10 +1063,10 @@ var file_pomona_state_v1_history_proto_depIdxs = []int32{
 	0,  // 2: pomona.state.v1.SealedHistory.roots:type_name -> pomona.state.v1.HistoryObject
 	0,  // 3: pomona.state.v1.SealHistory.root:type_name -> pomona.state.v1.HistoryObject
 	3,  // 4: pomona.state.v1.HistoryPage.sealed:type_name -> pomona.state.v1.SealedHistory
-	9,  // 5: pomona.state.v1.HistoryPage.queues:type_name -> pomona.state.v1.QueueRange
-	12, // 6: pomona.state.v1.DeriveSalts.outcomes:type_name -> pomona.v1.Outcome
+	10, // 5: pomona.state.v1.HistoryPage.queues:type_name -> pomona.state.v1.QueueRange
+	13, // 6: pomona.state.v1.DeriveSalts.outcomes:type_name -> pomona.v1.Outcome
 	3,  // 7: pomona.state.v1.SealedLookup.history:type_name -> pomona.state.v1.SealedHistory
-	13, // 8: pomona.state.v1.SealedLookup.redacted_id:type_name -> pomona.v1.TransactionID
+	14, // 8: pomona.state.v1.SealedLookup.redacted_id:type_name -> pomona.v1.TransactionID
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -994,7 +1085,7 @@ func file_pomona_state_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_history_proto_rawDesc), len(file_pomona_state_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,8 @@ const (
 
 func (group *Group) loadDelegation() error {
 	group.delegation = new(statev1.DelegationRecord)
-	if encoded, _ := group.store.Get([]byte(delegationKey)); proto.Unmarshal(encoded, group.delegation) != nil {
+	if encoded, _ := group.store.Get([]byte(delegationKey)); proto.Unmarshal(encoded, group.delegation) != nil ||
+		len(group.delegation.MinKeyTimesUnixMs) != len(group.delegation.DecisionGroupCounts) {
 		return fmt.Errorf("the record at key %q is corrupt", delegationKey)
 	}
 	return nil
@@ -68,6 +69,7 @@ func (group *Group) delegateNames(command *statev1.DelegateNames) *statev1.Decis
 		return rejection
 	}
 	group.delegation.DecisionGroupCounts = append(group.delegation.DecisionGroupCounts, command.DecisionGroupCount)
+	group.delegation.MinKeyTimesUnixMs = append(group.delegation.MinKeyTimesUnixMs, group.sealed.MinKeyTimeUnixMs)
 	group.store.Set([]byte(delegationKey), statestore.Marshal(group.delegation))
 	return &statev1.DecisionResult{}
 }
@@ -99,7 +101,7 @@ func (group *Group) findOwner(query *statev1.FindOwner) *statev1.DecisionResult 
 	if !query.IsTransaction {
 		result.HasName = group.hasStudyName(query.Name)
 	} else if _, found := group.findTransaction(MakeTransactionSubject(id)); found || group.isKeyRefused(id) {
-		// HasName is false, because the group drops keys.
+		// HasName is false, because a restore can lose a key.
 		return result
 	}
 	if !result.HasName {
@@ -124,10 +126,20 @@ func (group *Group) checkKeyOwner(id *pomonav1.TransactionID) *statev1.DecisionR
 	return group.rejectDelegated()
 }
 
+// isRefusedByTime reports whether the group refuses key without having its digest. For a key that hashes elsewhere, the bound is
+// that of the delegation. A later one would take back keys that an added group has opened since.
+func (group *Group) isRefusedByTime(key string) bool {
+	minTimeUnixMs := group.sealed.MinKeyTimeUnixMs
+	if index := slices.Index(group.delegation.DecisionGroupCounts, group.findDelegatedCount(key)); index >= 0 {
+		minTimeUnixMs = group.delegation.MinKeyTimesUnixMs[index]
+	}
+	return IsKeyOlder(key, minTimeUnixMs)
+}
+
 // isKeyRefused is true of a key that the group may have dropped, or whose record a restore has lost. It must stay refused,
 // so the group never delegates it.
 func (group *Group) isKeyRefused(id *pomonav1.TransactionID) bool {
-	return group.checkKeyAge(id.Key) != nil || group.checkLostKey(id) != nil
+	return group.isRefusedByTime(id.Key) || group.isKeyRemembered(id) || group.checkLostKey(id) != nil
 }
 
 // checkSubjectOwner is for a subject without a record.

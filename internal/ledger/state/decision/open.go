@@ -44,9 +44,12 @@ func (group *Group) checkOpening(command *statev1.OpenTransaction) *statev1.Deci
 	if !group.isKnownToBeNew(named, command.Granted.GetSearchedRecordCount()) {
 		if existing, found := group.findTransaction(named); found {
 			return group.repeatOpening(command, existing)
+		} else if group.isKeyRemembered(command.Id) {
+			return reject(apierror.Stale, "%s has ended, before the ledger's window of keys: read its outcome, or reserve under a new key",
+				describeSubject(named))
 		}
 	}
-	if rejection := cmp.Or(group.checkKeyAge(command.Id.Key), group.checkLostKey(command.Id), group.checkKeyOwner(command.Id)); rejection != nil {
+	if rejection := cmp.Or(group.checkKeyOwner(command.Id), group.checkKeyAge(command.Id.Key), group.checkLostKey(command.Id)); rejection != nil {
 		return rejection
 	}
 	if command.TimeoutMs == 0 || command.TimeoutMs > MaxTransactionTimeoutMs {

@@ -31,15 +31,15 @@ func (recent *recentSubjects) mayHaveRecord(named subject, firstPosition uint64)
 	return firstPosition < recent.firstPosition || *recent.getEndPosition(named) > firstPosition
 }
 
-// SearchTransaction reports whether the group has the transaction or a record of it. If not, the caller may pass
+// SearchTransaction reports whether the group has the transaction, a record of it or its digest. If not, the caller may pass
 // searchedRecordCount to a GrantedOpening.
 func (group *Group) SearchTransaction(id *pomonav1.TransactionID) (searchedRecordCount uint64, found bool) {
 	_, found = group.findTransaction(MakeTransactionSubject(id))
-	return group.historyLength, found
+	return group.historyLength, found || group.isKeyRemembered(id)
 }
 
-// isKnownToBeNew reports, without reading the store, that findTransaction would not find named. The first
-// searchedRecordCount records must include none of named.
+// isKnownToBeNew reports, without reading the store, that [Group.SearchTransaction] would not find named. The
+// first searchedRecordCount records must include none of named.
 func (group *Group) isKnownToBeNew(named subject, searchedRecordCount uint64) bool {
 	if group.transactions.Get(makeSubjectKey(named)) != nil || group.recentSubjects.mayHaveRecord(named, searchedRecordCount) {
 		return false

@@ -27,8 +27,8 @@ import (
 // The group deletes a record only if the command has the hash of a copy that was read back from the archive, and that
 // hash equals its own. So a fault in the segments' encoding stops the deletion, and loses nothing.
 //
-// No command's effect on a budget depends on a dropped record, except that a forgotten key can be used again. A study
-// has its round number for good, so no attempt can be reopened. A key that carries its time is refused; see checkKeyAge.
+// No command's effect on a budget depends on a dropped record. A study has its round number for good, so no attempt can be
+// reopened, and the key of a transaction is refused; see droppedkey.go.
 
 const (
 	sealedHistoryKey   = "#sealed"
@@ -139,6 +139,9 @@ func (group *Group) dropHistory(command *statev1.DropHistory) *statev1.DecisionR
 	for name, dropped := range droppedStudies {
 		group.store.Set([]byte(droppedStudyPrefix+name), statestore.Marshal(dropped))
 	}
+	if group.hasFifthVersion() {
+		group.rememberDroppedKeys(records)
+	}
 	group.deleteRecords(records)
 	group.deleteAccessRecords(sequences)
 	sealed.DroppedPosition, sealed.DroppedSequence, sealed.LastDroppedSha256 = command.EndPosition, command.EndSequence, command.LastSha256
@@ -206,10 +209,7 @@ func parseKeyTime(key string) (timeUnixMs int64, hasTime bool) {
 
 // checkKeyAge rejects a key that the group does not have, if its time shows that the group may have forgotten it.
 func (group *Group) checkKeyAge(key string) *statev1.DecisionResult {
-	if group.sealed.MinKeyTimeUnixMs == 0 {
-		return nil
-	}
-	if timeUnixMs, hasTime := parseKeyTime(key); hasTime && timeUnixMs < group.sealed.MinKeyTimeUnixMs {
+	if IsKeyOlder(key, group.sealed.MinKeyTimeUnixMs) {
 		return reject(apierror.Stale, "key %q is a UUIDv7 from before the ledger's window of keys, so it may have been used: "+
 			"read its outcome, or reserve under a new key", key)
 	}
@@ -232,6 +232,9 @@ func (group *Group) readHistoryPage(query *statev1.ReadHistory) *statev1.Decisio
 		return reject(apierror.Stale, "the records from position %d and sequence number %d are dropped", query.FirstPosition, query.FirstSequence)
 	}
 	page := &statev1.HistoryPage{Sealed: group.sealed, RecordCount: group.historyLength, FloorSequence: group.floorSequence, Queues: group.ListQueues()}
+	if group.hasFifthVersion() {
+		page.ForgottenCount = group.countForgottenRecords()
+	}
 	var recordBytes, accessBytes int
 	group.scanRecords(query.FirstPosition, query.EndPosition, func(encoded []byte) bool {
 		page.Records, recordBytes = append(page.Records, encoded), recordBytes+len(encoded)

@@ -1,0 +1,125 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// commitKeys commits 100 transactions, which is more than smallWindow keeps.
+func (f *twins) commitKeys(makeKey func(number int) string) (openings []*statev1.OpenTransaction) {
+	for range 100 {
+		open := f.makeOpening(makeKey(len(f.transactions)))
+		f.apply(&statev1.Commit{Subject: f.reserveTransaction(open, patient.NewSet(1))})
+		openings = append(openings, open)
+	}
+	return openings
+}
+
+// checkRetries requires that each of openings is answered with its commit, or refused, by the group itself.
+func (f *twins) checkRetries(openings []*statev1.OpenTransaction) {
+	f.t.Helper()
+	for _, open := range openings {
+		result, err := f.applyToSealing(open)
+		if result.Reservation != nil || err != nil && (apierror.GetReason(err) != apierror.Stale || !strings.Contains(err.Error(), "window of keys")) {
+			f.t.Fatalf("the retry of key %s has the result %v, expected its commit or a refusal", open.Id.Key, result)
+		}
+		if len(patient.FindTokens(fmt.Sprint(err))) > 0 {
+			f.t.Fatalf("the error is %v, expected none with the form of a token", err)
+		}
+	}
+}
+
+func (f *twins) countRememberedKeys() (count int) {
+	f.sealing.store.Scan([]byte("k"), []byte("l"), func(_, _ []byte) bool {
+		count++
+		return true
+	})
+	return count
+}
+
+func makeKeyWithoutTime(number int) string {
+	if number%2 == 0 {
+		return fmt.Sprintf("%x", hashContent(fmt.Append(nil, number)))
+	}
+	return fmt.Sprint("key-", number)
+}
+
+func TestDroppedKeyOpensNoSecondTransaction(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow)
+	f.enterVersion(clusterversion.Fourth)
+	f.setSaltKey()
+	openings := f.commitKeys(makeKeyWithoutTime)
+	testutil.RequireNoError(t, f.runSealer())
+	if dropped, count := f.getState().Sealed.DroppedPosition, f.countRememberedKeys(); dropped == 0 || count > 0 {
+		t.Fatalf("version 4 has dropped %d records and stored %d keys, expected some and none", dropped, count)
+	}
+
+	f.enterVersion(clusterversion.Fifth)
+	openings = append(openings, f.commitKeys(makeKeyWithoutTime)...)
+	testutil.RequireNoError(t, f.runSealer())
+	f.restart()
+	f.checkRetries(openings)
+	if dropped, count := f.getState().Sealed.DroppedPosition, f.countRememberedKeys(); uint64(count) != dropped {
+		t.Errorf("the group has stored %d keys, expected one for each of %d dropped records", count, dropped)
+	}
+	if _, found := f.sealing.group.SearchTransaction(openings[0].Id); !found {
+		t.Error("SearchTransaction has not found a dropped key, so its opening would skip the search")
+	}
+	ofOtherHospital := proto.CloneOf(openings[1])
+	ofOtherHospital.Id.Hospital = "other"
+	f.apply(ofOtherHospital)
+}
+
+func TestKeysWithATimeTakeNoSpace(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	openings := f.commitKeys(func(number int) string { return makeUUIDv7(f.now, number) })
+	testutil.RequireNoError(t, f.runSealer())
+	f.checkRetries(openings)
+	if dropped, count := f.getState().Sealed.DroppedPosition, f.countRememberedKeys(); dropped == 0 || count > 0 {
+		t.Errorf("the group has dropped %d records and stored %d keys, expected some and none", dropped, count)
+	}
+}
+
+func TestDropChangesNoKeysOwner(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	findKey := func(group uint32, number int) string {
+		for variant := number << 8; ; variant++ {
+			if key := makeUUIDv7(f.now, variant); studyspec.GetDecisionGroup(key, 2) == group {
+				return key
+			}
+		}
+	}
+	kept := f.commitKeys(func(number int) string { return findKey(1, number) })
+	testutil.RequireNoError(t, f.runSealer())
+	f.apply(&statev1.DelegateNames{DecisionGroupCount: 2})
+	delegated := f.makeOpening(findKey(1, 1000))
+	f.commitKeys(func(number int) string { return findKey(0, number) })
+	testutil.RequireNoError(t, f.runSealer())
+	f.restart()
+
+	if sealed := f.getState().Sealed; !decision.IsKeyOlder(delegated.Id.Key, sealed.MinKeyTimeUnixMs) {
+		t.Fatalf("min_key_time_unix_ms is %d, expected it to have passed key %s", sealed.MinKeyTimeUnixMs, delegated.Id.Key)
+	}
+	f.checkRetries(kept)
+	f.compareQuery(&statev1.FindOwner{Name: delegated.Id.Key, Hospital: delegated.Id.Hospital, IsTransaction: true})
+	if _, err := f.applyToSealing(delegated); apierror.GetReason(err) != apierror.Unavailable {
+		t.Errorf("the error for a key of the added group is %v, expected its delegation", err)
+	}
+	for _, open := range kept {
+		f.compareQuery(&statev1.FindOwner{Name: open.Id.Key, Hospital: open.Id.Hospital, IsTransaction: true})
+	}
+}

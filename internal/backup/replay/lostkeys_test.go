@@ -12,8 +12,10 @@ import (
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/machines"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -100,6 +102,42 @@ func TestKeyThatOnlyAShardHasArchivedIsNotChargedAgain(t *testing.T) {
 	restored, _ = lost.restore(settled)
 	if answer := restored.retryOpening("in-flight"); answer.Outcome.GetState() != pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED {
 		t.Errorf("the retry of an archived key gave {%v}, expected its commit", answer)
+	}
+}
+
+// The shard's snapshot follows the settlement, so no replayed command has the hold.
+func TestKeyThatIsChargedInAShardsSnapshotIsNotChargedAgain(t *testing.T) {
+	lost := newLedger(t)
+	firstSequence := lost.decide(&statev1.GrantSequences{SequenceCount: 8, ShardCount: 2}).Grant.FirstSequence
+	keys := []string{"archived", "first", "second"}
+	var archived cut
+	for position, key := range keys {
+		opening := lost.reserveBeforeOpening(key, firstSequence+uint64(position))
+		lost.decide(opening)
+		lost.decide(&statev1.Commit{Subject: decision.MakeTransactionSubject(opening.Id)})
+		settle := lost.queryDecisions(&statev1.GetSettlements{Cursors: []*statev1.ShardCursor{{}}}).Settlements[0].Settle
+		settle.ArchivedPosition = new(uint64(min(position, 1)))
+		if lost.applyToShard(0, settle); position == 0 {
+			archived = lost.getCut()
+		}
+	}
+	snapshot := lost.snapshots[shardIDs[0]]
+	machine := testutil.Must(machines.Open(shardIDs[0], snapshot, func(err error) { panic(err) }))
+	for _, command := range lost.logs[shardIDs[0]] {
+		machine.Apply(command)
+	}
+	machine.Flush()
+	archived[shardIDs[0]] = 0
+
+	restored, _ := lost.restore(archived)
+	for position, key := range keys {
+		if answer := restored.retryOpening(key); answer.Reservation != nil || isRefusedAsLost(answer) != (position > 0) {
+			t.Errorf("the retry of key %q gave {%v}, expected its commit if that was archived, and otherwise a refusal", key, answer)
+		}
+	}
+	countRows := func(store statestore.Reader) int { return len(statestore.ListPrefixes(store, []byte("k"), 9)) }
+	if before, after := countRows(snapshot), countRows(restored.snapshots[shardIDs[0]]); before != 2 || after != 0 {
+		t.Errorf("the shard has %d rows of keys before the restore and %d after it, expected the 2 unarchived ones and none", before, after)
 	}
 }
 

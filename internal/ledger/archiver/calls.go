@@ -56,6 +56,14 @@ func (archiver *Archiver) lockGate(group *group) (mark replication.ArchiveMark, 
 	return mark, barrierIndex
 }
 
+// IsArchived reports whether a restore would have a group's log up to index, or the group's results do not wait for that.
+func (archiver *Archiver) IsArchived(id sharding.GroupID, index uint64) bool {
+	group := archiver.groups[id]
+	archiver.lockGate(group)
+	defer group.mutex.Unlock()
+	return group.gate.IsArchived(index) || !archiver.isRequiredLocked(group)
+}
+
 // updateGate calls update under the group's lock, and then delivers the results that no longer wait.
 func (archiver *Archiver) updateGate(group *group, update func()) {
 	archiver.lockGate(group)

@@ -87,7 +87,10 @@ func (manager *Manager) runReplica(ctx context.Context, id sharding.GroupID) err
 		running.Go(func() { manager.runWhileLeading(ctx, id, manager.completeGrowth) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() {
-			settlement.Replica{ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger, ReadClock: manager.ReadClock}.Run(ctx)
+			settlement.Replica{
+				ID: id, Host: manager.Host, Router: manager.Router, Logger: manager.Logger, ReadClock: manager.ReadClock,
+				IsArchived: manager.Archiver.IsArchived, GetClusterVersion: manager.Placements.GetClusterVersion,
+			}.Run(ctx)
 		})
 	}
 

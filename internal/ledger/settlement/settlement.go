@@ -14,6 +14,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -45,6 +46,9 @@ type Replica struct {
 	Logger *slog.Logger
 	// ReadClock is the monotonic time source of the group's logical clock.
 	ReadClock func() time.Time
+	// IsArchived reports whether a restore would have the group's log up to index.
+	IsArchived        func(id sharding.GroupID, index uint64) bool
+	GetClusterVersion func() uint32
 }
 
 // Run does the leader's work whenever the replica leads, until ctx ends or the
@@ -152,7 +156,7 @@ func (replica Replica) deliverDecisions(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { replica.confirmDeliveries(ctx, deliveries) })
 
-	deliveryEnded := make(chan struct{}, 1)
+	deliveryEnded, progress := make(chan struct{}, 1), newArchiveProgress(len(deliveries))
 	for sleepUntilMultiple(ctx, deliveryInterval) == nil {
 		applied, err := replica.Host.WatchApplied(uint32(replica.ID))
 		if err != nil {
@@ -160,6 +164,12 @@ func (replica Replica) deliverDecisions(ctx context.Context) {
 		}
 		var settlements []Settlement
 		replica.readState(func(group *decision.Group) { settlements = deliveries.StartSettlements(group, replica.Router.IsDown) })
+		if len(settlements) > 0 && replica.GetClusterVersion() >= clusterversion.Fifth {
+			replica.advanceProgress(ctx, progress)
+			for _, settlement := range settlements {
+				settlement.Command.GetSettle().ArchivedPosition = new(progress.archivedPositions[settlement.Shard])
+			}
+		}
 		for _, settlement := range settlements {
 			running.Go(func() {
 				replica.deliverSettlement(ctx, settlement)

@@ -1602,8 +1602,11 @@ type Settle struct {
 	Decisions     []*ShardDecision       `protobuf:"bytes,3,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Every transaction with a lower sequence number is decided.
 	FloorSequence uint64 `protobuf:"varint,4,opt,name=floor_sequence,json=floorSequence,proto3" json:"floor_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The archive has the decisions before this position. If it is set, the shard
+	// keeps the keys of the later ones in a ChargedKeysRecord.
+	ArchivedPosition *uint64 `protobuf:"varint,5,opt,name=archived_position,json=archivedPosition,proto3,oneof" json:"archived_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settle) Reset() {
@@ -1664,6 +1667,84 @@ func (x *Settle) GetFloorSequence() uint64 {
 	return 0
 }
 
+func (x *Settle) GetArchivedPosition() uint64 {
+	if x != nil && x.ArchivedPosition != nil {
+		return *x.ArchivedPosition
+	}
+	return 0
+}
+
+// ChargedKeysRecord has the direct transactions that one Settle has charged.
+type ChargedKeysRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DecisionGroup uint32                 `protobuf:"varint,1,opt,name=decision_group,json=decisionGroup,proto3" json:"decision_group,omitempty"`
+	// The position after its last decision.
+	EndPosition uint64   `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	Sequences   []uint64 `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// The transaction_digest of each of sequences, concatenated.
+	Digests       []byte `protobuf:"bytes,4,opt,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChargedKeysRecord) Reset() {
+	*x = ChargedKeysRecord{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChargedKeysRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChargedKeysRecord) ProtoMessage() {}
+
+func (x *ChargedKeysRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChargedKeysRecord.ProtoReflect.Descriptor instead.
+func (*ChargedKeysRecord) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ChargedKeysRecord) GetDecisionGroup() uint32 {
+	if x != nil {
+		return x.DecisionGroup
+	}
+	return 0
+}
+
+func (x *ChargedKeysRecord) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *ChargedKeysRecord) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *ChargedKeysRecord) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 // ShardDecision ends one hold.
 type ShardDecision struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1681,7 +1762,7 @@ type ShardDecision struct {
 
 func (x *ShardDecision) Reset() {
 	*x = ShardDecision{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1774,7 @@ func (x *ShardDecision) String() string {
 func (*ShardDecision) ProtoMessage() {}
 
 func (x *ShardDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1787,7 @@ func (x *ShardDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDecision.ProtoReflect.Descriptor instead.
 func (*ShardDecision) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardDecision) GetSequence() uint64 {
@@ -1750,7 +1831,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1843,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1856,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resolve) GetHospital() string {
@@ -1810,7 +1891,7 @@ type GetBalance struct {
 
 func (x *GetBalance) Reset() {
 	*x = GetBalance{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1903,7 @@ func (x *GetBalance) String() string {
 func (*GetBalance) ProtoMessage() {}
 
 func (x *GetBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1916,7 @@ func (x *GetBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalance.ProtoReflect.Descriptor instead.
 func (*GetBalance) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBalance) GetHospital() string {
@@ -1893,7 +1974,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1986,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1999,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Balance) GetPatientIndex() uint32 {
@@ -2045,7 +2126,7 @@ type GetStudySpends struct {
 
 func (x *GetStudySpends) Reset() {
 	*x = GetStudySpends{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2138,7 @@ func (x *GetStudySpends) String() string {
 func (*GetStudySpends) ProtoMessage() {}
 
 func (x *GetStudySpends) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2151,7 @@ func (x *GetStudySpends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudySpends.ProtoReflect.Descriptor instead.
 func (*GetStudySpends) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStudySpends) GetPatientIndex() uint32 {
@@ -2099,7 +2180,7 @@ type PatientHold struct {
 
 func (x *PatientHold) Reset() {
 	*x = PatientHold{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2192,7 @@ func (x *PatientHold) String() string {
 func (*PatientHold) ProtoMessage() {}
 
 func (x *PatientHold) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2205,7 @@ func (x *PatientHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatientHold.ProtoReflect.Descriptor instead.
 func (*PatientHold) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PatientHold) GetId() *HoldID {
@@ -2156,7 +2237,7 @@ type GetShardStatistics struct {
 
 func (x *GetShardStatistics) Reset() {
 	*x = GetShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2249,7 @@ func (x *GetShardStatistics) String() string {
 func (*GetShardStatistics) ProtoMessage() {}
 
 func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2262,7 @@ func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardStatistics.ProtoReflect.Descriptor instead.
 func (*GetShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 type ShardStatistics struct {
@@ -2194,7 +2275,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2287,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2300,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardStatistics) GetPatientCount() uint64 {
@@ -2262,7 +2343,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2355,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2368,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardRecord) GetFormatVersion() uint32 {
@@ -2371,7 +2452,7 @@ type RecentEnrollment struct {
 
 func (x *RecentEnrollment) Reset() {
 	*x = RecentEnrollment{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2464,7 @@ func (x *RecentEnrollment) String() string {
 func (*RecentEnrollment) ProtoMessage() {}
 
 func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2477,7 @@ func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentEnrollment.ProtoReflect.Descriptor instead.
 func (*RecentEnrollment) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecentEnrollment) GetRequestId() uint64 {
@@ -2434,7 +2515,7 @@ type DecisionCursorRecord struct {
 
 func (x *DecisionCursorRecord) Reset() {
 	*x = DecisionCursorRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2527,7 @@ func (x *DecisionCursorRecord) String() string {
 func (*DecisionCursorRecord) ProtoMessage() {}
 
 func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2540,7 @@ func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionCursorRecord.ProtoReflect.Descriptor instead.
 func (*DecisionCursorRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DecisionCursorRecord) GetDecisionGroup() uint32 {
@@ -2500,7 +2581,7 @@ type HospitalRecord struct {
 
 func (x *HospitalRecord) Reset() {
 	*x = HospitalRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2593,7 @@ func (x *HospitalRecord) String() string {
 func (*HospitalRecord) ProtoMessage() {}
 
 func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2606,7 @@ func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HospitalRecord.ProtoReflect.Descriptor instead.
 func (*HospitalRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HospitalRecord) GetHospital() string {
@@ -2561,7 +2642,7 @@ type ChargingStudyRecord struct {
 
 func (x *ChargingStudyRecord) Reset() {
 	*x = ChargingStudyRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2654,7 @@ func (x *ChargingStudyRecord) String() string {
 func (*ChargingStudyRecord) ProtoMessage() {}
 
 func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2667,7 @@ func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargingStudyRecord.ProtoReflect.Descriptor instead.
 func (*ChargingStudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChargingStudyRecord) GetStudy() string {
@@ -2646,7 +2727,7 @@ type DeltaChargeRecord struct {
 
 func (x *DeltaChargeRecord) Reset() {
 	*x = DeltaChargeRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2739,7 @@ func (x *DeltaChargeRecord) String() string {
 func (*DeltaChargeRecord) ProtoMessage() {}
 
 func (x *DeltaChargeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2752,7 @@ func (x *DeltaChargeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaChargeRecord.ProtoReflect.Descriptor instead.
 func (*DeltaChargeRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeltaChargeRecord) GetCostUnits() []uint64 {
@@ -2705,7 +2786,7 @@ type ChargePageRecord struct {
 
 func (x *ChargePageRecord) Reset() {
 	*x = ChargePageRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2798,7 @@ func (x *ChargePageRecord) String() string {
 func (*ChargePageRecord) ProtoMessage() {}
 
 func (x *ChargePageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2811,7 @@ func (x *ChargePageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargePageRecord.ProtoReflect.Descriptor instead.
 func (*ChargePageRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChargePageRecord) GetRounds() []*DeltaChargeRecord {
@@ -2752,7 +2833,7 @@ type RecentChargeRecord struct {
 
 func (x *RecentChargeRecord) Reset() {
 	*x = RecentChargeRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2845,7 @@ func (x *RecentChargeRecord) String() string {
 func (*RecentChargeRecord) ProtoMessage() {}
 
 func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2858,7 @@ func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChargeRecord.ProtoReflect.Descriptor instead.
 func (*RecentChargeRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecentChargeRecord) GetCostUnits() []uint64 {
@@ -2819,7 +2900,7 @@ type PriorSpendRecord struct {
 
 func (x *PriorSpendRecord) Reset() {
 	*x = PriorSpendRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2912,7 @@ func (x *PriorSpendRecord) String() string {
 func (*PriorSpendRecord) ProtoMessage() {}
 
 func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2925,7 @@ func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendRecord.ProtoReflect.Descriptor instead.
 func (*PriorSpendRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PriorSpendRecord) GetSpendEntries() *SpendEntrySet {
@@ -2919,7 +3000,7 @@ type SpendEntrySet struct {
 
 func (x *SpendEntrySet) Reset() {
 	*x = SpendEntrySet{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3012,7 @@ func (x *SpendEntrySet) String() string {
 func (*SpendEntrySet) ProtoMessage() {}
 
 func (x *SpendEntrySet) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3025,7 @@ func (x *SpendEntrySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendEntrySet.ProtoReflect.Descriptor instead.
 func (*SpendEntrySet) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SpendEntrySet) GetEntries() []*SpendEntry {
@@ -2991,7 +3072,7 @@ type SpendEntry struct {
 
 func (x *SpendEntry) Reset() {
 	*x = SpendEntry{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3084,7 @@ func (x *SpendEntry) String() string {
 func (*SpendEntry) ProtoMessage() {}
 
 func (x *SpendEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3097,7 @@ func (x *SpendEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendEntry.ProtoReflect.Descriptor instead.
 func (*SpendEntry) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SpendEntry) GetOrigin() SpendOrigin {
@@ -3088,7 +3169,7 @@ type SpendValue struct {
 
 func (x *SpendValue) Reset() {
 	*x = SpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3181,7 @@ func (x *SpendValue) String() string {
 func (*SpendValue) ProtoMessage() {}
 
 func (x *SpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3194,7 @@ func (x *SpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendValue.ProtoReflect.Descriptor instead.
 func (*SpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SpendValue) GetUnits() uint64 {
@@ -3148,7 +3229,7 @@ type ShardPatient struct {
 
 func (x *ShardPatient) Reset() {
 	*x = ShardPatient{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3241,7 @@ func (x *ShardPatient) String() string {
 func (*ShardPatient) ProtoMessage() {}
 
 func (x *ShardPatient) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3254,7 @@ func (x *ShardPatient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPatient.ProtoReflect.Descriptor instead.
 func (*ShardPatient) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardPatient) GetTokenDigest() []byte {
@@ -3204,7 +3285,7 @@ type CorrectPriorSpend struct {
 
 func (x *CorrectPriorSpend) Reset() {
 	*x = CorrectPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3297,7 @@ func (x *CorrectPriorSpend) String() string {
 func (*CorrectPriorSpend) ProtoMessage() {}
 
 func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3310,7 @@ func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorrectPriorSpend.ProtoReflect.Descriptor instead.
 func (*CorrectPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CorrectPriorSpend) GetPatient() *ShardPatient {
@@ -3277,7 +3358,7 @@ type MigratePriorSpend struct {
 
 func (x *MigratePriorSpend) Reset() {
 	*x = MigratePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3370,7 @@ func (x *MigratePriorSpend) String() string {
 func (*MigratePriorSpend) ProtoMessage() {}
 
 func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3383,7 @@ func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigratePriorSpend.ProtoReflect.Descriptor instead.
 func (*MigratePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 type GetMigrationProgress struct {
@@ -3315,7 +3396,7 @@ type GetMigrationProgress struct {
 
 func (x *GetMigrationProgress) Reset() {
 	*x = GetMigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3408,7 @@ func (x *GetMigrationProgress) String() string {
 func (*GetMigrationProgress) ProtoMessage() {}
 
 func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3421,7 @@ func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMigrationProgress.ProtoReflect.Descriptor instead.
 func (*GetMigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetMigrationProgress) GetFirstSlot() uint32 {
@@ -3365,7 +3446,7 @@ type MigrationProgress struct {
 
 func (x *MigrationProgress) Reset() {
 	*x = MigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3458,7 @@ func (x *MigrationProgress) String() string {
 func (*MigrationProgress) ProtoMessage() {}
 
 func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3471,7 @@ func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationProgress.ProtoReflect.Descriptor instead.
 func (*MigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MigrationProgress) GetRemainingSlotCount() uint32 {
@@ -3437,7 +3518,7 @@ type TokenPriorSpend struct {
 
 func (x *TokenPriorSpend) Reset() {
 	*x = TokenPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3530,7 @@ func (x *TokenPriorSpend) String() string {
 func (*TokenPriorSpend) ProtoMessage() {}
 
 func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3543,7 @@ func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPriorSpend.ProtoReflect.Descriptor instead.
 func (*TokenPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TokenPriorSpend) GetValues() []*PriorSpendValue {
@@ -3525,7 +3606,7 @@ type PriorSpendValue struct {
 
 func (x *PriorSpendValue) Reset() {
 	*x = PriorSpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3618,7 @@ func (x *PriorSpendValue) String() string {
 func (*PriorSpendValue) ProtoMessage() {}
 
 func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3631,7 @@ func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendValue.ProtoReflect.Descriptor instead.
 func (*PriorSpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PriorSpendValue) GetHospital() string {
@@ -3607,7 +3688,7 @@ type DeclarePriorSpend struct {
 
 func (x *DeclarePriorSpend) Reset() {
 	*x = DeclarePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3700,7 @@ func (x *DeclarePriorSpend) String() string {
 func (*DeclarePriorSpend) ProtoMessage() {}
 
 func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3713,7 @@ func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePriorSpend.ProtoReflect.Descriptor instead.
 func (*DeclarePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeclarePriorSpend) GetHospital() string {
@@ -3713,7 +3794,7 @@ type OverlapSearch struct {
 
 func (x *OverlapSearch) Reset() {
 	*x = OverlapSearch{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3806,7 @@ func (x *OverlapSearch) String() string {
 func (*OverlapSearch) ProtoMessage() {}
 
 func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3819,7 @@ func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapSearch.ProtoReflect.Descriptor instead.
 func (*OverlapSearch) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OverlapSearch) GetTokenCount() uint32 {
@@ -3806,7 +3887,7 @@ type PriorSpendDeclaration struct {
 
 func (x *PriorSpendDeclaration) Reset() {
 	*x = PriorSpendDeclaration{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3899,7 @@ func (x *PriorSpendDeclaration) String() string {
 func (*PriorSpendDeclaration) ProtoMessage() {}
 
 func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3912,7 @@ func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
 func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PriorSpendDeclaration) GetHospital() string {
@@ -3872,7 +3953,7 @@ type GetPatientPolicies struct {
 
 func (x *GetPatientPolicies) Reset() {
 	*x = GetPatientPolicies{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3965,7 @@ func (x *GetPatientPolicies) String() string {
 func (*GetPatientPolicies) ProtoMessage() {}
 
 func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3978,7 @@ func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPatientPolicies.ProtoReflect.Descriptor instead.
 func (*GetPatientPolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetPatientPolicies) GetHospital() string {
@@ -3924,7 +4005,7 @@ type ListHospitalBudgets struct {
 
 func (x *ListHospitalBudgets) Reset() {
 	*x = ListHospitalBudgets{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4017,7 @@ func (x *ListHospitalBudgets) String() string {
 func (*ListHospitalBudgets) ProtoMessage() {}
 
 func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4030,7 @@ func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHospitalBudgets.ProtoReflect.Descriptor instead.
 func (*ListHospitalBudgets) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListHospitalBudgets) GetHospital() string {
@@ -3987,7 +4068,7 @@ type MergeState struct {
 
 func (x *MergeState) Reset() {
 	*x = MergeState{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4080,7 @@ func (x *MergeState) String() string {
 func (*MergeState) ProtoMessage() {}
 
 func (x *MergeState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4093,7 @@ func (x *MergeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
 func (*MergeState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MergeState) GetTokenCount() uint32 {
@@ -4089,7 +4170,7 @@ type UpdateMerge struct {
 
 func (x *UpdateMerge) Reset() {
 	*x = UpdateMerge{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4182,7 @@ func (x *UpdateMerge) String() string {
 func (*UpdateMerge) ProtoMessage() {}
 
 func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4195,7 @@ func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMerge.ProtoReflect.Descriptor instead.
 func (*UpdateMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UpdateMerge) GetTokenDigest() []byte {
@@ -4193,7 +4274,7 @@ type WithdrawPatients struct {
 
 func (x *WithdrawPatients) Reset() {
 	*x = WithdrawPatients{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4286,7 @@ func (x *WithdrawPatients) String() string {
 func (*WithdrawPatients) ProtoMessage() {}
 
 func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4299,7 @@ func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawPatients.ProtoReflect.Descriptor instead.
 func (*WithdrawPatients) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WithdrawPatients) GetHospital() string {
@@ -4377,12 +4458,19 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eBatchException\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x120\n" +
-	"\x14admitted_patient_set\x18\x03 \x01(\fR\x12admittedPatientSet\"\xbb\x01\n" +
+	"\x14admitted_patient_set\x18\x03 \x01(\fR\x12admittedPatientSet\"\x83\x02\n" +
 	"\x06Settle\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12<\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x1e.pomona.state.v1.ShardDecisionR\tdecisions\x12%\n" +
-	"\x0efloor_sequence\x18\x04 \x01(\x04R\rfloorSequence\"\xa5\x01\n" +
+	"\x0efloor_sequence\x18\x04 \x01(\x04R\rfloorSequence\x120\n" +
+	"\x11archived_position\x18\x05 \x01(\x04H\x00R\x10archivedPosition\x88\x01\x01B\x14\n" +
+	"\x12_archived_position\"\x95\x01\n" +
+	"\x11ChargedKeysRecord\x12%\n" +
+	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12!\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12\x1c\n" +
+	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12\x18\n" +
+	"\adigests\x18\x04 \x01(\fR\adigests\"\xa5\x01\n" +
 	"\rShardDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -4622,7 +4710,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(SpendOrigin)(0),                         // 0: pomona.state.v1.SpendOrigin
 	(*ShardCommand)(nil),                     // 1: pomona.state.v1.ShardCommand
@@ -4638,59 +4726,60 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ReserveBatch)(nil),                     // 11: pomona.state.v1.ReserveBatch
 	(*BatchException)(nil),                   // 12: pomona.state.v1.BatchException
 	(*Settle)(nil),                           // 13: pomona.state.v1.Settle
-	(*ShardDecision)(nil),                    // 14: pomona.state.v1.ShardDecision
-	(*Resolve)(nil),                          // 15: pomona.state.v1.Resolve
-	(*GetBalance)(nil),                       // 16: pomona.state.v1.GetBalance
-	(*Balance)(nil),                          // 17: pomona.state.v1.Balance
-	(*GetStudySpends)(nil),                   // 18: pomona.state.v1.GetStudySpends
-	(*PatientHold)(nil),                      // 19: pomona.state.v1.PatientHold
-	(*GetShardStatistics)(nil),               // 20: pomona.state.v1.GetShardStatistics
-	(*ShardStatistics)(nil),                  // 21: pomona.state.v1.ShardStatistics
-	(*ShardRecord)(nil),                      // 22: pomona.state.v1.ShardRecord
-	(*RecentEnrollment)(nil),                 // 23: pomona.state.v1.RecentEnrollment
-	(*DecisionCursorRecord)(nil),             // 24: pomona.state.v1.DecisionCursorRecord
-	(*HospitalRecord)(nil),                   // 25: pomona.state.v1.HospitalRecord
-	(*ChargingStudyRecord)(nil),              // 26: pomona.state.v1.ChargingStudyRecord
-	(*DeltaChargeRecord)(nil),                // 27: pomona.state.v1.DeltaChargeRecord
-	(*ChargePageRecord)(nil),                 // 28: pomona.state.v1.ChargePageRecord
-	(*RecentChargeRecord)(nil),               // 29: pomona.state.v1.RecentChargeRecord
-	(*PriorSpendRecord)(nil),                 // 30: pomona.state.v1.PriorSpendRecord
-	(*SpendEntrySet)(nil),                    // 31: pomona.state.v1.SpendEntrySet
-	(*SpendEntry)(nil),                       // 32: pomona.state.v1.SpendEntry
-	(*SpendValue)(nil),                       // 33: pomona.state.v1.SpendValue
-	(*ShardPatient)(nil),                     // 34: pomona.state.v1.ShardPatient
-	(*CorrectPriorSpend)(nil),                // 35: pomona.state.v1.CorrectPriorSpend
-	(*MigratePriorSpend)(nil),                // 36: pomona.state.v1.MigratePriorSpend
-	(*GetMigrationProgress)(nil),             // 37: pomona.state.v1.GetMigrationProgress
-	(*MigrationProgress)(nil),                // 38: pomona.state.v1.MigrationProgress
-	(*TokenPriorSpend)(nil),                  // 39: pomona.state.v1.TokenPriorSpend
-	(*PriorSpendValue)(nil),                  // 40: pomona.state.v1.PriorSpendValue
-	(*DeclarePriorSpend)(nil),                // 41: pomona.state.v1.DeclarePriorSpend
-	(*OverlapSearch)(nil),                    // 42: pomona.state.v1.OverlapSearch
-	(*PriorSpendDeclaration)(nil),            // 43: pomona.state.v1.PriorSpendDeclaration
-	(*GetPatientPolicies)(nil),               // 44: pomona.state.v1.GetPatientPolicies
-	(*ListHospitalBudgets)(nil),              // 45: pomona.state.v1.ListHospitalBudgets
-	(*MergeState)(nil),                       // 46: pomona.state.v1.MergeState
-	(*UpdateMerge)(nil),                      // 47: pomona.state.v1.UpdateMerge
-	(*WithdrawPatients)(nil),                 // 48: pomona.state.v1.WithdrawPatients
-	(*RestoreShard)(nil),                     // 49: pomona.state.v1.RestoreShard
-	(*v1.ListBudgetsRequest)(nil),            // 50: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 51: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 52: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.ListPriorSpendReviewsRequest)(nil),  // 53: pomona.v1.ListPriorSpendReviewsRequest
-	(*v1.Error)(nil),                         // 54: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 55: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 56: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 57: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 58: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 59: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 60: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 61: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 62: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.PersonPriorSpend)(nil),              // 63: pomona.v1.PersonPriorSpend
-	(*v1.ListPriorSpendReviewsResponse)(nil), // 64: pomona.v1.ListPriorSpendReviewsResponse
-	(*v1.Policy)(nil),                        // 65: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 66: pomona.v1.Statement
+	(*ChargedKeysRecord)(nil),                // 14: pomona.state.v1.ChargedKeysRecord
+	(*ShardDecision)(nil),                    // 15: pomona.state.v1.ShardDecision
+	(*Resolve)(nil),                          // 16: pomona.state.v1.Resolve
+	(*GetBalance)(nil),                       // 17: pomona.state.v1.GetBalance
+	(*Balance)(nil),                          // 18: pomona.state.v1.Balance
+	(*GetStudySpends)(nil),                   // 19: pomona.state.v1.GetStudySpends
+	(*PatientHold)(nil),                      // 20: pomona.state.v1.PatientHold
+	(*GetShardStatistics)(nil),               // 21: pomona.state.v1.GetShardStatistics
+	(*ShardStatistics)(nil),                  // 22: pomona.state.v1.ShardStatistics
+	(*ShardRecord)(nil),                      // 23: pomona.state.v1.ShardRecord
+	(*RecentEnrollment)(nil),                 // 24: pomona.state.v1.RecentEnrollment
+	(*DecisionCursorRecord)(nil),             // 25: pomona.state.v1.DecisionCursorRecord
+	(*HospitalRecord)(nil),                   // 26: pomona.state.v1.HospitalRecord
+	(*ChargingStudyRecord)(nil),              // 27: pomona.state.v1.ChargingStudyRecord
+	(*DeltaChargeRecord)(nil),                // 28: pomona.state.v1.DeltaChargeRecord
+	(*ChargePageRecord)(nil),                 // 29: pomona.state.v1.ChargePageRecord
+	(*RecentChargeRecord)(nil),               // 30: pomona.state.v1.RecentChargeRecord
+	(*PriorSpendRecord)(nil),                 // 31: pomona.state.v1.PriorSpendRecord
+	(*SpendEntrySet)(nil),                    // 32: pomona.state.v1.SpendEntrySet
+	(*SpendEntry)(nil),                       // 33: pomona.state.v1.SpendEntry
+	(*SpendValue)(nil),                       // 34: pomona.state.v1.SpendValue
+	(*ShardPatient)(nil),                     // 35: pomona.state.v1.ShardPatient
+	(*CorrectPriorSpend)(nil),                // 36: pomona.state.v1.CorrectPriorSpend
+	(*MigratePriorSpend)(nil),                // 37: pomona.state.v1.MigratePriorSpend
+	(*GetMigrationProgress)(nil),             // 38: pomona.state.v1.GetMigrationProgress
+	(*MigrationProgress)(nil),                // 39: pomona.state.v1.MigrationProgress
+	(*TokenPriorSpend)(nil),                  // 40: pomona.state.v1.TokenPriorSpend
+	(*PriorSpendValue)(nil),                  // 41: pomona.state.v1.PriorSpendValue
+	(*DeclarePriorSpend)(nil),                // 42: pomona.state.v1.DeclarePriorSpend
+	(*OverlapSearch)(nil),                    // 43: pomona.state.v1.OverlapSearch
+	(*PriorSpendDeclaration)(nil),            // 44: pomona.state.v1.PriorSpendDeclaration
+	(*GetPatientPolicies)(nil),               // 45: pomona.state.v1.GetPatientPolicies
+	(*ListHospitalBudgets)(nil),              // 46: pomona.state.v1.ListHospitalBudgets
+	(*MergeState)(nil),                       // 47: pomona.state.v1.MergeState
+	(*UpdateMerge)(nil),                      // 48: pomona.state.v1.UpdateMerge
+	(*WithdrawPatients)(nil),                 // 49: pomona.state.v1.WithdrawPatients
+	(*RestoreShard)(nil),                     // 50: pomona.state.v1.RestoreShard
+	(*v1.ListBudgetsRequest)(nil),            // 51: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 52: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 53: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.ListPriorSpendReviewsRequest)(nil),  // 54: pomona.v1.ListPriorSpendReviewsRequest
+	(*v1.Error)(nil),                         // 55: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 56: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 57: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 58: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 59: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 60: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 61: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 62: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 63: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.PersonPriorSpend)(nil),              // 64: pomona.v1.PersonPriorSpend
+	(*v1.ListPriorSpendReviewsResponse)(nil), // 65: pomona.v1.ListPriorSpendReviewsResponse
+	(*v1.Policy)(nil),                        // 66: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 67: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	4,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -4698,81 +4787,81 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	10, // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
 	13, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
 	7,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
-	47, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
-	48, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
-	41, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
-	49, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
-	35, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
-	36, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
+	48, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
+	49, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
+	42, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
+	50, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
+	36, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
+	37, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
 	11, // 11: pomona.state.v1.ShardCommand.reserve_batch:type_name -> pomona.state.v1.ReserveBatch
-	15, // 12: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	16, // 13: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	50, // 14: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	44, // 15: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	45, // 16: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	51, // 17: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	20, // 18: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	52, // 19: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	16, // 12: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	17, // 13: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	51, // 14: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	45, // 15: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	46, // 16: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	52, // 17: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	21, // 18: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	53, // 19: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
 	8,  // 20: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
 	9,  // 21: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	18, // 22: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	34, // 23: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
-	53, // 24: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
-	37, // 25: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
-	54, // 26: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	55, // 27: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	56, // 28: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	17, // 29: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	57, // 30: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	58, // 31: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	21, // 32: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	59, // 33: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	60, // 34: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	61, // 35: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	62, // 36: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	63, // 37: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
-	64, // 38: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
-	38, // 39: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
+	19, // 22: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	35, // 23: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
+	54, // 24: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
+	38, // 25: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
+	55, // 26: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	56, // 27: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	57, // 28: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	18, // 29: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	58, // 30: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	59, // 31: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	22, // 32: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	60, // 33: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	61, // 34: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	62, // 35: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	63, // 36: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	64, // 37: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
+	65, // 38: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
+	39, // 39: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
 	12, // 40: pomona.state.v1.ShardResult.batch_exceptions:type_name -> pomona.state.v1.BatchException
-	65, // 41: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	66, // 41: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
 	6,  // 42: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
 	6,  // 43: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
 	6,  // 44: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	34, // 45: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
+	35, // 45: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
 	9,  // 46: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
 	10, // 47: pomona.state.v1.ReserveBatch.terms:type_name -> pomona.state.v1.Reserve
-	54, // 48: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
-	14, // 49: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	65, // 50: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	19, // 51: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	66, // 52: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	26, // 53: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	46, // 54: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	39, // 55: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	31, // 56: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	42, // 57: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	26, // 58: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	55, // 48: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
+	15, // 49: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	66, // 50: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	20, // 51: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	67, // 52: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	27, // 53: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	47, // 54: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	40, // 55: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	32, // 56: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	43, // 57: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	27, // 58: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
 	9,  // 59: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	65, // 60: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	23, // 61: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	27, // 62: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	31, // 63: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	43, // 64: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	39, // 65: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	42, // 66: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	40, // 67: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
-	46, // 68: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	32, // 69: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
+	66, // 60: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	24, // 61: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	28, // 62: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	32, // 63: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	44, // 64: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	40, // 65: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	43, // 66: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	41, // 67: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	47, // 68: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	33, // 69: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
 	0,  // 70: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
-	33, // 71: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
-	34, // 72: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
+	34, // 71: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
+	35, // 72: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
 	6,  // 73: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
-	40, // 74: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	39, // 75: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	46, // 76: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	41, // 74: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	40, // 75: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	47, // 76: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
 	6,  // 77: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	42, // 78: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	31, // 79: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
+	43, // 78: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	32, // 79: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
 	6,  // 80: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
 	81, // [81:81] is the sub-list for method output_type
 	81, // [81:81] is the sub-list for method input_type
@@ -4818,13 +4907,14 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardQuery_GetMigrationProgress)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[7].OneofWrappers = []any{}
+	file_pomona_state_v1_shard_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

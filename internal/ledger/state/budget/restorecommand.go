@@ -97,6 +97,7 @@ func (shard *Shard) endHolds(decisionsByHold map[uint64]*statev1.ShardDecision) 
 	for _, cursor := range shard.cursors.SelectAll() {
 		shard.cursors.Delete(uint64(cursor.decisionGroup))
 	}
+	shard.deleteChargedKeys(func(*statev1.ChargedKeysRecord) bool { return true })
 }
 
 func computeBoundUnits(bound *statev1.StatedBound, policy *pomonav1.Policy) uint64 {
@@ -154,8 +155,8 @@ func (shard *Shard) GetQueuePosition(decisionGroup uint32) uint64 {
 	return 0
 }
 
-// ObserveDirectHolds calls observe for each hold of a direct transaction that the shard has, and for each later one.
-// observe must not retain its arguments.
+// ObserveDirectHolds calls observe for each hold of a direct transaction that the shard has, for each whose key it has kept after
+// the charge, and for each later one. observe must not retain its arguments.
 func (shard *Shard) ObserveDirectHolds(observe func(id *statev1.HoldID, digest []byte)) {
 	shard.observeHold = func(record *statev1.Reserve) {
 		if len(record.TransactionDigest) == TransactionDigestSize {
@@ -165,6 +166,7 @@ func (shard *Shard) ObserveDirectHolds(observe func(id *statev1.HoldID, digest [
 	for _, held := range shard.holds.SelectAll() {
 		shard.observeHold(held.record)
 	}
+	shard.visitChargedKeys(observe)
 }
 
 // References is what a shard has stored of the other groups, whose archived logs may end before its own.

@@ -56,6 +56,7 @@ func (shard *Shard) settleHolds(command *statev1.Settle) *statev1.ShardResult {
 		}
 	}
 
+	shard.updateChargedKeys(command, decisions, cursor.position+uint64(len(decisions)))
 	for offset, decision := range decisions {
 		if len(decision.AbortedBitmap) > 0 {
 			for sequence := range sequenceset.Iterate(decision.Sequence, decision.AbortedBitmap) {

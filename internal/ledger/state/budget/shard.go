@@ -66,6 +66,7 @@ type Shard struct {
 	holds             *statestore.Table[uint64, *hold]
 	studies           *statestore.Table[string, *statev1.ChargingStudyRecord]
 	cursors           *statestore.Table[uint64, *decisionCursor]
+	chargedKeys       *statestore.Table[uint64, *statev1.ChargedKeysRecord]
 	holdIndex         holdIndex
 	// holdsByStudy indexes the holds that have stores_delta. latestSets is as in roundset.go.
 	holdsByStudy map[string][]*hold

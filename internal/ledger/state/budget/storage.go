@@ -27,6 +27,7 @@ import (
 //	"m" policy ID:1      a patient set; see mergedpolicy.go (cluster version 3)
 //	"h" hold key:8       Reserve, with the admitted patients as its set or its delta; see roundset.go
 //	"c" decision group:8 DecisionCursorRecord
+//	"k" position:8       ChargedKeysRecord (cluster version 5); see chargedkey.go
 //	"s" study name       ChargingStudyRecord
 //	"r", "t"             recent charges and totals by study; see statement.go
 //	"u", "v"             the charge log (cluster version 2); see chargelog.go
@@ -157,6 +158,9 @@ func (shard *Shard) loadState() (err error) {
 	if shard.cursors, err = statestore.OpenTable(shard.store, cursorCodec); err != nil {
 		return err
 	}
+	if shard.chargedKeys, err = statestore.OpenTable(shard.store, chargedKeysCodec); err != nil {
+		return err
+	}
 	if shard.studies, err = statestore.OpenTable(shard.store, studyCodec); err != nil {
 		return err
 	}
@@ -216,6 +220,7 @@ func (shard *Shard) Flush() {
 	shard.entryColumn.flush(shard.store)
 	shard.holds.Flush()
 	shard.cursors.Flush()
+	shard.chargedKeys.Flush()
 	shard.studies.Flush()
 
 	for block := uint32(0); int(block)*blockSlotCount < patientCount; block++ {

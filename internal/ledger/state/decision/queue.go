@@ -117,6 +117,9 @@ func (group *Group) GetPendingCursors() map[uint32]uint64 {
 	return cursorsByShard
 }
 
+// GetQueueEnd returns the position of the shard's next decision.
+func (group *Group) GetQueueEnd(shard uint32) uint64 { return group.queues[shard].getEnd() }
+
 // ListQueues returns the range of each queue that has unconfirmed decisions, in order of shard.
 func (group *Group) ListQueues() (ranges []*statev1.QueueRange) {
 	for shard := range group.queues {

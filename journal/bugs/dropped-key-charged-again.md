@@ -3,8 +3,8 @@
 - **Found by:** a model tester, among the manual's limits.
 - **How it showed:** A retry of a committed transaction whose key was no UUIDv7 opened a second transaction, once the first one's record had left the nodes.
 - **Cause:** Dropping a record deleted its key. Only a UUIDv7 could still be refused, by its time, and not even that if its clock was far ahead.
-- **Fix:** From version 5, the command that drops a record stores a 16-byte digest of each key that its time does not refuse, and an opening with such a key is stale. The sealer reads the keys that version 4 dropped from the archive, newest first.
+- **Fix:** From version 5, the command that drops a record stores a 20-byte digest of each key that its time does not refuse, and an opening with such a key is stale. The sealer reads the keys that version 4 dropped from the archive, newest first.
 - **Rejected:** Refusing every key that is no UUIDv7, which breaks the manual's own examples. Searching the archive at each reservation, which would put remote reads on every new key, and fail all of them for one lost segment. A Bloom filter, which would refuse some new keys.
-- **Cost:** One entry of 18 bytes, before the store's overhead, for each such key, for good. Once records are dropped, a new key costs its coordinator one more lookup; the replicas skip it, as they do the search of the history. A program that meant to use one key again after the window is refused.
+- **Cost:** One entry of 22 bytes, before the store's overhead, for each such key, for good. Once records are dropped, a new key costs its coordinator one more lookup; the replicas skip it, as they do the search of the history. A program that meant to use one key again after the window is refused.
 - **Limit:** A key that version 4 dropped can be used again until the sealer has read its segment. A lost segment stops that reading until it is restored.
 - **Tests:** `TestDroppedKeyOpensNoSecondTransaction`, `TestKeysWithATimeTakeNoSpace`, `TestRetriesAfterTheWindowFindTheCommit`.

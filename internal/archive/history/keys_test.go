@@ -82,6 +82,24 @@ func TestDroppedKeyOpensNoSecondTransaction(t *testing.T) {
 	f.apply(ofOtherHospital)
 }
 
+// A replica that has not restarted skips the lookups that the coordinator's search has made.
+func TestKeyThatIsRememberedAfterItsSearchIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow)
+	f.enterVersion(clusterversion.Fourth)
+	open := f.commitKeys(makeKeyWithoutTime)[1]
+	testutil.RequireNoError(t, f.runSealer())
+	f.enterVersion(clusterversion.Fifth)
+	f.restart()
+	searchedRecordCount, found := f.sealing.group.SearchTransaction(open.Id)
+	if found {
+		t.Fatal("SearchTransaction has found a key that version 4 dropped, expected it to be forgotten")
+	}
+	testutil.RequireNoError(t, f.runSealer())
+	open.Granted = &statev1.GrantedOpening{SearchedRecordCount: searchedRecordCount}
+	f.checkRetries([]*statev1.OpenTransaction{open})
+}
+
 func TestKeysWithATimeTakeNoSpace(t *testing.T) {
 	t.Parallel()
 	f := newTwins(t, 1, 2, smallWindow).start()

@@ -10,7 +10,7 @@ import (
 // From cluster version 5, the key of a dropped record never opens another transaction. If the key's time is enough to refuse it,
 // the group stores nothing. Otherwise it remembers the digest of the record's ID, which may be redacted, for good.
 //
-//	"k" digest:16   one byte
+//	"k" digest:20   one byte
 //
 // Version 4 remembered no key, so the sealer reads its dropped records from the archive, newest first, and proposes RememberKeys.
 const droppedKeyPrefix = 'k'

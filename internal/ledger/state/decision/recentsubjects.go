@@ -35,7 +35,11 @@ func (recent *recentSubjects) mayHaveRecord(named subject, firstPosition uint64)
 // searchedRecordCount to a GrantedOpening.
 func (group *Group) SearchTransaction(id *pomonav1.TransactionID) (searchedRecordCount uint64, found bool) {
 	_, found = group.findTransaction(MakeTransactionSubject(id))
-	return group.historyLength, found || group.isKeyRemembered(id)
+	if found = found || group.isKeyRemembered(id); group.countForgottenRecords() > 0 {
+		// The search has missed these records, and RememberKeys may add the key before its opening is applied.
+		return 0, found
+	}
+	return group.historyLength, found
 }
 
 // isKnownToBeNew reports, without reading the store, that [Group.SearchTransaction] would not find named. The

@@ -31,7 +31,7 @@ import (
 //	"c" blob ID:8 chunk:4   the chunk's bytes
 //	"h" position:8          AuditRecord
 //	"i" subject key         the key of the subject's latest AuditRecord
-//	"k" digest:16           see droppedkey.go (cluster version 5)
+//	"k" digest:20           see droppedkey.go (cluster version 5)
 //	"a" sequence:8          TransactionAccessRecord
 //	"r" request ID:8 study  see request.go (cluster version 3)
 //	"x" and "#changes"      see grant.go (cluster version 4)

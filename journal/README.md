@@ -93,6 +93,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Restore by replay](restore-by-replay.md)
 - [What a failed read of the archive means, and where its log ends](archive-read-results.md)
 - [What version 4 added to the cost of a round](archive-cost.md)
+- [Changing the archive's locations](location-changes.md)
 - [A model of the archive's waits and the fence](archive-model.md)
 - [One ledger: its ID is in the manifest, and callers keep nothing](one-ledger.md)
 

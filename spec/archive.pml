@@ -6,7 +6,8 @@
  * ledger KEEPS RUNNING through it and afterwards. That covers a ledger whose disks were
  * destroyed, which is an old ledger that takes no more steps.
  *
- * Every scenario has an enrollment and a small direct transaction, and one of these:
+ * SCENARIO_CHANGE, at the end of this file, models changes of the locations. Every other
+ * scenario has an enrollment and a small direct transaction, and one of these:
  *
  *   SCENARIO_ROUND         a round;
  *   SCENARIO_TRANSACTIONS  a second small direct transaction;
@@ -18,6 +19,8 @@
  * The invariants compare all that the old ledger ever makes visible with what the restore
  * has read. Each DEFECT_* macro removes one rule, and spec/check requires each to fail.
  */
+
+#ifndef SCENARIO_CHANGE
 
 #define CAPACITY 4
 /* max_unarchived_share of the capacity. */
@@ -232,3 +235,153 @@ active proctype check_invariants() {
     assert(SUM(CHARGE_WITHOUT_ACCESS_RECORD) <= SHARE)
   }
 }
+
+#else
+
+/*
+ * The ledger starts with locations 0 and 1. One request replaces 0 with 2, and may declare 0
+ * lost although it works. Another removes 1. Either may be cancelled, and the leader may
+ * crash, after any step. A node acknowledges one withdrawal from any location that the catalog
+ * has ever listed, because its settings may be old. A set of locations is a bit mask.
+ */
+
+#define LOCATION_COUNT 3
+#define BIT(location) (1 << (location))
+#define HAS(set, location) (((set) & BIT(location)) != 0)
+#define IS_FIRST(set, location) (((set) & (2 * BIT(location) - 1)) == BIT(location))
+#define IS_SUBSET(subset, set) (((subset) & ~(set)) == 0)
+
+/* The catalog. removing is a subset of listed. A change is pending while removed is not empty. */
+byte version = 1, listed = 3, removing, added, removed;
+bool is_lost;
+byte requested, ever_listed = 3, dropped_as_lost;
+
+/* The locations, each with its newest record. */
+byte marked = 3, fenced, has_withdrawal;
+byte record_version[LOCATION_COUNT] = { 1, 1, 0 };
+byte record_list[LOCATION_COUNT] = { 3, 3, 0 };
+
+/* The leader's progress, which a crash or a commit resets. */
+byte recorded, checked, closed, copied;
+
+/* The location in which the node has put the withdrawal. */
+byte written;
+bool is_acknowledged;
+
+bool is_restored, has_restored_withdrawal;
+
+#define IS_PENDING (removed != 0)
+#define REMAINING (listed & ~removing)
+/* The locations that receive the record of the pending change. */
+#define TARGETS ((listed | added) & ~(is_lost -> removed : 0))
+#define RESET_LEADER recorded = 0; checked = 0; closed = 0; copied = 0
+#define COMMIT version++; RESET_LEADER
+#define END_CHANGE added = 0; removed = 0; is_lost = false; COMMIT
+
+#ifdef DEFECT_CHANGE_RECORD_OMITS_LISTED
+#define PENDING_LIST TARGETS
+#else
+#define PENDING_LIST (listed | added)
+#endif
+
+#ifdef DEFECT_CHANGE_IGNORES_FENCE
+#define IS_UNFENCED(location) true
+#else
+#define IS_UNFENCED(location) (!HAS(fenced, location))
+#endif
+
+#ifdef DEFECT_CHANGE_DELETES_MARKER_BEFORE_COMMIT
+#define MAY_DELETE_MARKER(location) HAS(removing | removed, location)
+#else
+#define MAY_DELETE_MARKER(location) HAS(removing, location)
+#endif
+
+#ifdef DEFECT_CHANGE_COPIES_BEFORE_DELETION
+#define MAY_COPY(location) HAS(removing, location)
+#else
+#define MAY_COPY(location) HAS(closed, location)
+#endif
+
+#define LEADER_STEPS(location) \
+  :: d_step { HAS(added & ~marked, location) -> marked = marked | BIT(location) } \
+  :: d_step { \
+       IS_PENDING && IS_SUBSET(added, marked) && HAS(TARGETS & ~recorded, location) -> \
+       record_version[location] = version; record_list[location] = PENDING_LIST; recorded = recorded | BIT(location) } \
+  :: d_step { \
+       IS_PENDING && recorded == TARGETS && IS_FIRST(TARGETS & ~checked, location) && IS_UNFENCED(location) -> checked = checked | BIT(location) } \
+  :: d_step { \
+       !IS_PENDING && HAS(REMAINING, location) && record_version[location] < version -> \
+       record_version[location] = version; record_list[location] = listed } \
+  :: d_step { MAY_DELETE_MARKER(location) && !HAS(closed, location) -> marked = marked & ~BIT(location); closed = closed | BIT(location) } \
+  :: d_step { \
+       MAY_COPY(location) && !HAS(copied, location) -> \
+       has_withdrawal = has_withdrawal | (HAS(has_withdrawal, location) -> REMAINING : 0); copied = copied | BIT(location) } \
+  :: d_step { HAS(removing & closed & copied, location) -> listed = listed & ~BIT(location); removing = removing & ~BIT(location); COMMIT }
+
+/* The operator has stated that no node writes a lost location. */
+#define WRITER_STEPS(location) \
+  :: d_step { \
+       written == 0 && HAS(ever_listed & ~dropped_as_lost, location) -> \
+       written = BIT(location); has_withdrawal = has_withdrawal | written } \
+  :: d_step { HAS(written & marked & ~fenced, location) -> is_acknowledged = true }
+
+active proctype old_ledger() {
+end:
+  do
+  :: d_step { !IS_PENDING && !HAS(requested, 0) -> requested = requested | 1; added = 4; removed = 1; COMMIT }
+  :: d_step { !IS_PENDING && !HAS(requested, 0) -> requested = requested | 1; added = 4; removed = 1; is_lost = true; COMMIT }
+  :: d_step { !IS_PENDING && !HAS(requested, 1) && REMAINING != 2 -> requested = requested | 2; removed = 2; COMMIT }
+  :: d_step {
+       IS_PENDING && checked == TARGETS ->
+       listed = TARGETS; ever_listed = ever_listed | added;
+       dropped_as_lost = dropped_as_lost | (is_lost -> removed : 0); removing = removing | (is_lost -> 0 : removed); END_CHANGE }
+  :: d_step { IS_PENDING -> END_CHANGE }
+  :: d_step { (recorded | closed | copied) != 0 -> RESET_LEADER }
+  LEADER_STEPS(0)
+  LEADER_STEPS(1)
+  LEADER_STEPS(2)
+  WRITER_STEPS(0)
+  WRITER_STEPS(1)
+  WRITER_STEPS(2)
+  od
+}
+
+/* The restore reads each known location's record again after every fence, until the newest one lists only fenced locations. */
+#define DISCOVERY_STEPS(location) \
+  :: d_step { \
+       IS_FIRST(unread, location) -> unread = unread & ~BIT(location); \
+       if \
+       :: record_version[location] > newest_version -> \
+          newest_version = record_version[location]; newest_list = record_list[location]; \
+          unread = unread | (newest_list & ~known); known = known | newest_list \
+       :: else \
+       fi } \
+  :: d_step { unread == 0 && IS_FIRST(newest_list & ~fenced, location) -> fenced = fenced | BIT(location); unread = known }
+
+#define READ_WITHDRAWAL(location) has_restored_withdrawal = has_restored_withdrawal || HAS(newest_list & has_withdrawal, location)
+
+active proctype restore() {
+  byte known, unread, newest_version, newest_list;
+  /* Location 1 is never declared lost, and may have been removed long ago. */
+  d_step { known = BIT(1); unread = known };
+  do
+  DISCOVERY_STEPS(0)
+  DISCOVERY_STEPS(1)
+  DISCOVERY_STEPS(2)
+  :: unread == 0 && IS_SUBSET(newest_list, fenced) -> break
+  od;
+  atomic { known = 0; newest_version = 0; READ_WITHDRAWAL(2) };
+  READ_WITHDRAWAL(1);
+  d_step { READ_WITHDRAWAL(0); newest_list = 0; is_restored = true }
+}
+
+active proctype check_invariants() {
+  d_step {
+    /* No failed or concurrent change leaves the ledger without a location in which a write counts. */
+    assert(REMAINING != 0 && IS_SUBSET(REMAINING, marked));
+    /* Nothing is promised of what a lost location had, or of a restore that takes one for current. */
+    assert(!is_restored || !is_acknowledged || ((has_withdrawal | fenced) & dropped_as_lost) != 0 || has_restored_withdrawal)
+  }
+}
+
+#endif

@@ -12,8 +12,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 )
 
-// UpdateTimeout is the deadline of a change of the locations. A removal reads the whole history, and would start again at a retry,
-// so this must exceed any such read. Each operation of a location has its own timeout, which ends a removal that makes no progress.
+// UpdateTimeout is the deadline of a call that waits for a change of the locations. A removal reads the whole history. Each
+// operation of a location has its own timeout, which ends the wait for a removal that makes no progress.
 const UpdateTimeout = 30 * 24 * time.Hour
 
 // BackfillSegments copies to target the segments of writerID that only the archive's locations have.

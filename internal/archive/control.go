@@ -44,16 +44,22 @@ func (location Location) WriteFence(ctx context.Context, epoch string) error {
 
 // CheckWritable returns [ErrFenced] or [ErrNoMarker] unless the location has the marker locationID of epoch, and no fence.
 func (location Location) CheckWritable(ctx context.Context, epoch string, locationID uint64) error {
+	_, err := location.CheckMarkers(ctx, epoch, locationID)
+	return err
+}
+
+// CheckMarkers is [Location.CheckWritable], and also returns what its listing shows, even with [ErrNoMarker].
+func (location Location) CheckMarkers(ctx context.Context, epoch string, locationID uint64) (Markers, error) {
 	names, err := location.listNames(ctx, controlCollection)
 	switch {
 	case err != nil:
-		return err
+		return Markers{}, err
 	case slices.Contains(names, fencePrefix+formatEpoch(epoch)):
-		return location.wrapError(ErrFenced)
+		err = ErrFenced
 	case !slices.Contains(names, formatMarkerName(epoch, locationID)):
-		return location.wrapError(ErrNoMarker)
+		err = ErrNoMarker
 	}
-	return nil
+	return parseMarkers(names, epoch), location.wrapError(err)
 }
 
 // WriteMarker lets the epoch's nodes write to the locations under locationID.

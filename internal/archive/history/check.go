@@ -28,6 +28,11 @@ type Check struct {
 	ReportLoss func(Loss)
 	// AfterRead receives the size of each object that needed no repair, and may sleep. It may be nil.
 	AfterRead func(sizeBytes int)
+	// The check omits the objects that end at or before StartPosition.
+	StartPosition uint64
+	// ReportProgress receives the StartPosition with which a later check can continue this one. Its error ends the check.
+	// It may be nil.
+	ReportProgress func(position uint64) error
 }
 
 // ErrLost is in the error for an object of which no location has an intact copy.
@@ -86,6 +91,13 @@ func (walk *treeWalk) joinLosses() error {
 
 // checkObject takes a nil object for a part. incomplete names the locations that lack the object's parent.
 func (walk *treeWalk) checkObject(ctx context.Context, id objectID, object *statev1.HistoryObject, incomplete []string) error {
+	if object != nil && object.EndPosition <= walk.StartPosition {
+		return nil
+	} else if object != nil && walk.ReportProgress != nil {
+		if err := walk.ReportProgress(max(object.FirstPosition, walk.StartPosition)); err != nil {
+			return err
+		}
+	}
 	var intact objectCopy
 	var damaged []objectCopy
 	var absences []string

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,8 +32,8 @@ Every present location must work. The ledger then copies the archive to the new 
 shows its lag until it has everything.`,
 		Example: "  pomona archive add s3://pomona-archive/production",
 		Args:    common.RequireArguments("LOCATION"),
-	}, func(_ *pomonav1.ArchiveSettings, argument string) (*pomonav1.UpdateArchiveRequest, error) {
-		location, err := parseArchiveLocation(argument)
+	}, func(_ *pomonav1.ArchiveSettings, arguments []string) (*pomonav1.UpdateArchiveRequest, error) {
+		location, err := parseArchiveLocation(arguments[0])
 		return &pomonav1.UpdateArchiveRequest{AddedLocation: location}, err
 	})
 }
@@ -41,31 +42,38 @@ func (app *application) newArchiveRemoveCommand() *cobra.Command {
 	var isLost bool
 	var replacement string
 	command := app.completeArchiveCommand(&cobra.Command{
-		Use:   "remove LOCATION",
-		Short: "Stop using a location, after copying what only it has",
-		Long: `Stop using a location, after copying what only it has to the others. Its objects are not deleted.
+		Use:   "remove LOCATION...",
+		Short: "Stop using locations, after copying what only they have",
+		Long: `Stop using locations, after copying what only they have to the others. Their objects are not deleted.
 
-Pass --lost only for a location that no ledger node can ever write again. The ledger then takes new
-snapshots, and 'pomona status' calls the archive incomplete until it has them.`,
+The ledger finishes the removal even if this command is interrupted. Repeat the command to wait for it.
+
+Pass --lost only for locations that no ledger node can ever write again, and name all of them at once. The
+ledger then takes new snapshots, and 'pomona status' calls the archive incomplete until it has them.`,
 		Example: "  pomona archive remove /mnt/old\n  pomona archive remove /mnt/archive --lost --replacement /mnt/new",
-		Args:    common.RequireArguments("LOCATION"),
-	}, func(settings *pomonav1.ArchiveSettings, argument string) (*pomonav1.UpdateArchiveRequest, error) {
-		request, err := &pomonav1.UpdateArchiveRequest{RemovedLocation: argument, IsLost: isLost}, error(nil)
-		if archive.FindLocation(settings, argument) == nil {
-			if request.RemovedLocation, err = parseArchiveLocation(argument); err != nil {
+		Args: func(command *cobra.Command, arguments []string) error {
+			return common.RequireArguments("LOCATION")(command, arguments[:min(1, len(arguments))])
+		},
+	}, func(settings *pomonav1.ArchiveSettings, arguments []string) (*pomonav1.UpdateArchiveRequest, error) {
+		names := make([]string, len(arguments))
+		var err error
+		for index, argument := range arguments {
+			if names[index], err = findRemovedName(settings, argument); err != nil {
 				return nil, err
-			} else if archive.FindLocation(settings, request.RemovedLocation) == nil {
-				return nil, fmt.Errorf("the archive has no location %s, expected one that 'pomona status' lists", request.RemovedLocation)
 			}
+		}
+		request := &pomonav1.UpdateArchiveRequest{RemovedLocation: names[0], FurtherRemovedLocations: names[1:], IsLost: isLost}
+		isKept := func(listed *pomonav1.ArchiveLocation) bool {
+			return listed.Removal == nil && !slices.Contains(names, listed.Name)
 		}
 		if replacement != "" {
 			request.AddedLocation, err = parseArchiveLocation(replacement)
-		} else if len(settings.Locations) == 1 {
-			err = common.NewUsageError("%s is the only location: name its successor with --replacement", argument)
+		} else if !slices.ContainsFunc(settings.Locations, isKept) {
+			err = common.NewUsageError("%s is the only location that would remain: name its successor with --replacement", arguments[len(arguments)-1])
 		}
 		return request, err
 	})
-	command.Flags().BoolVar(&isLost, "lost", false, "the location is destroyed, so copy nothing from it")
+	command.Flags().BoolVar(&isLost, "lost", false, "the locations are destroyed, so copy nothing from them")
 	command.Flags().StringVar(&replacement, "replacement", "", "add this `LOCATION` in the same change")
 	return command
 }
@@ -81,13 +89,29 @@ share of an allowance. A restore therefore charges it to every patient. At 0, ev
 the archive, and a restore charges only the holds that were open.`,
 		Example: "  pomona archive set-share 0",
 		Args:    common.RequireArguments("SHARE"),
-	}, func(_ *pomonav1.ArchiveSettings, argument string) (*pomonav1.UpdateArchiveRequest, error) {
-		share, err := strconv.ParseFloat(argument, 64)
+	}, func(_ *pomonav1.ArchiveSettings, arguments []string) (*pomonav1.UpdateArchiveRequest, error) {
+		share, err := strconv.ParseFloat(arguments[0], 64)
 		if err != nil {
-			return nil, common.NewUsageError("SHARE is %.40q, expected a number such as 0.001", argument)
+			return nil, common.NewUsageError("SHARE is %.40q, expected a number such as 0.001", arguments[0])
 		}
 		return &pomonav1.UpdateArchiveRequest{MaxUnarchivedShare: &share}, nil
 	})
+}
+
+// findRemovedName returns the name of a present location, or else of a former one, whose removal a command repeats.
+func findRemovedName(settings *pomonav1.ArchiveSettings, argument string) (string, error) {
+	parsed, err := parseArchiveLocation(argument)
+	if err != nil {
+		return "", err
+	}
+	for _, locations := range [][]*pomonav1.ArchiveLocation{settings.Locations, settings.FormerLocations} {
+		for _, name := range []string{argument, parsed} {
+			if archive.FindLocation(&pomonav1.ArchiveSettings{Locations: locations}, name) != nil {
+				return name, nil
+			}
+		}
+	}
+	return "", fmt.Errorf("the archive has no location %s, expected one that 'pomona status' lists", parsed)
 }
 
 // parseArchiveLocation returns the name under which the ledger lists a location.
@@ -100,16 +124,16 @@ func parseArchiveLocation(argument string) (string, error) {
 	return config.MakeAbsolute(argument)
 }
 
-// completeArchiveCommand makes command send the request that newRequest builds from the settings and its argument.
+// completeArchiveCommand makes command send the request that newRequest builds from the settings and its arguments.
 func (app *application) completeArchiveCommand(
-	command *cobra.Command, newRequest func(settings *pomonav1.ArchiveSettings, argument string) (*pomonav1.UpdateArchiveRequest, error),
+	command *cobra.Command, newRequest func(settings *pomonav1.ArchiveSettings, arguments []string) (*pomonav1.UpdateArchiveRequest, error),
 ) *cobra.Command {
 	command.RunE = app.RunWithSession(func(ctx context.Context, session *common.Session, arguments []string) error {
 		current, err := session.UpdateArchive(ctx, &pomonav1.UpdateArchiveRequest{})
 		if err != nil {
 			return err
 		}
-		request, err := newRequest(current.Settings, arguments[0])
+		request, err := newRequest(current.Settings, arguments)
 		if err != nil {
 			return err
 		}
@@ -139,7 +163,9 @@ func printArchive(writer io.Writer, status health.Archive) {
 	}
 	for _, location := range status.Locations {
 		state := "up"
-		if location.Error != "" {
+		if location.IsRemoving {
+			state = "removing"
+		} else if location.Error != "" {
 			state = "failed"
 		}
 		fmt.Fprintf(writer, "%s\t%s\t%.1fs\n", location.Name, state, float64(location.LagMs)/1000)

@@ -11,7 +11,8 @@
 //	maintenance.go  backfill, and pruning by the catalog's leader
 //	location.go     one location's checks and failures
 //	growth.go       the decision groups that were added to the running ledger
-//	settings.go     the list of locations, and its changes
+//	independence.go a location counts once, and never inside a data directory
+//	settings.go     runs the changes of package locationchange
 //
 // docs/contributor/archive.md explains the protocol.
 package archiver
@@ -132,6 +133,9 @@ func readKey(configuration *config.Config) (*repository.Key, error) {
 		if _, err := objectstore.Open(name); err != nil {
 			return nil, fmt.Errorf("ledger.archive.locations[%d]: %w", index, err)
 		}
+		if err := checkConfiguredPath(configuration, name); err != nil {
+			return nil, fmt.Errorf("ledger.archive.locations[%d]: %w", index, err)
+		}
 	}
 	file, err := config.ReadBoundedFile(settings.KeyPath, repository.MaxKeyBytes)
 	if err != nil {
@@ -210,7 +214,7 @@ func (archiver *Archiver) LeadGroup(ctx context.Context, id sharding.GroupID, _ 
 	var running sync.WaitGroup
 	switch id.GetKind() {
 	case pomonav1.GroupKind_GROUP_KIND_CATALOG:
-		running.Go(func() { archiver.addFirstLocations(ctx) })
+		running.Go(func() { archiver.leadSettings(ctx) })
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		running.Go(func() { archiver.writeModels(ctx, id) })
 		running.Go(func() { archiver.writePinnedModels(ctx, group) })

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -51,23 +50,6 @@ func (archiver *Archiver) listGroupIDs() (groupIDs []uint32) {
 }
 
 // RecordAddedGroups makes a restore look for addedCount groups beside those of the configuration. It can be repeated.
-//
-// It changes the settings twice. A concurrent change that loses the first version still leaves a record of that version,
-// without the count, and a restore could select it.
 func (archiver *Archiver) RecordAddedGroups(ctx context.Context, addedCount int) error {
-	for range 2 {
-		current, err := archiver.fetchPlacement(ctx)
-		if err != nil {
-			return err
-		}
-		next := proto.CloneOf(current.Archive)
-		next.AddedGroupCount = max(next.AddedGroupCount, uint32(addedCount))
-		if err := archiver.writeRecord(ctx, current, next, nil); err != nil {
-			return err
-		}
-		if err := archiver.commitSettings(ctx, next); err != nil {
-			return err
-		}
-	}
-	return nil
+	return archiver.stopIfFenced(archiver.newProtocol().RequestAddedGroups(ctx, uint32(addedCount)))
 }

@@ -258,24 +258,6 @@ func (archiver *Archiver) repairReadDamage(ctx context.Context) {
 	}
 }
 
-// copyHistory gives each of targets every group's sealed history, which source may have the only copy of. With readsAll
-// it reads every object, because an intact index says nothing about the segments below it.
-func (archiver *Archiver) copyHistory(ctx context.Context, source, targets archive.Archive, readsAll bool) error {
-	check := history.Check{Sources: source.Locations, ReadsAll: readsAll, Repairs: true}
-	for index := range uint32(archiver.placements.GetLayout().DecisionGroupCount) {
-		result, err := archiver.Decisions.QueryDecisions(ctx, sharding.MakeDecisionGroupID(index), newHistoryQuery())
-		if err != nil {
-			return err
-		}
-		store := history.Store{Key: targets.Key, DecisionGroup: index, Locations: targets.Locations}
-		// What no location has cannot be saved by keeping this one.
-		if err := store.CheckTree(ctx, result.GetHistoryPage().GetSealed().GetRoots(), check); err != nil && !errors.Is(err, history.ErrLost) {
-			return err
-		}
-	}
-	return nil
-}
-
 func (archiver *Archiver) getHistoryStatus() *pomonav1.NodeHistoryStatus {
 	state := &archiver.history
 	state.mutex.Lock()

@@ -36,6 +36,8 @@ type location struct {
 	maintenanceErr error
 	// hasLoggedFailure is set from a logged failure to the logged recovery.
 	hasLoggedFailure bool
+	// markerIDs are those of the latest check.
+	markerIDs []uint64
 }
 
 // resolveName returns a location's URL or absolute path.
@@ -86,7 +88,16 @@ func (archiver *Archiver) checkLocation(ctx context.Context, location *location,
 	if location.openErr != nil {
 		return location.openErr
 	}
-	err := target.CheckWritable(ctx, archiver.epoch.Epoch, location.id)
+	markers, err := target.CheckMarkers(ctx, archiver.epoch.Epoch, location.id)
+	archiver.mutex.Lock()
+	location.markerIDs = markers.LocationIDs
+	archiver.mutex.Unlock()
+	if err == nil {
+		err = archiver.checkAlias(location)
+	}
+	if err == nil && !location.hasCheckedKey.Load() {
+		err = archiver.checkPath(location.Name)
+	}
 	if err == nil && !location.hasCheckedKey.Load() {
 		if err = archiver.epoch.SelectLocation(target).CheckKey(ctx, location.id); errors.Is(err, repository.ErrCorrupt) {
 			err = fmt.Errorf("ledger.archive.key_file differs from the other nodes', or the marker is damaged: %w", err)

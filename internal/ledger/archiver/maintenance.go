@@ -24,13 +24,16 @@ const (
 // object instead, also periodically, because a node that has restarted does not know what it missed. It also prunes.
 func (archiver *Archiver) runMaintenance(ctx context.Context) {
 	catalog, passInterval := archiver.groups[sharding.Catalog], archiver.configuration.Ledger.Archive.GetSnapshotInterval()/passesPerSnapshot
-	passTime := time.Now()
+	passTime, isCompared := time.Now(), map[*location]bool{}
 	for pause := archive.FlushInterval; sleep(ctx, pause, nil); {
 		catalog.mutex.Lock()
 		leadsCatalog, startTime := catalog.isLeading, time.Now()
 		catalog.mutex.Unlock()
 		isFullPass := leadsCatalog && startTime.Sub(passTime) >= passInterval
 		locations, working, areAll := archiver.listWorkingLocations()
+		if !leadsCatalog {
+			clear(isCompared)
+		}
 		errs := make([]error, len(locations))
 		if isFullPass {
 			// Pruning comes first, so that the backfill copies nothing obsolete.
@@ -41,6 +44,11 @@ func (archiver *Archiver) runMaintenance(ctx context.Context) {
 		}
 		for index, location := range locations {
 			archiver.mutex.Lock()
+			// A new leader does not know what a location lacks, so it shows a lag until it has compared them.
+			if leadsCatalog && !isCompared[location] {
+				isCompared[location] = true
+				location.state.RecordMiss(startTime)
+			}
 			isNeeded := location.state.StartBackfill()
 			archiver.mutex.Unlock()
 			var err error
@@ -65,13 +73,11 @@ func (archiver *Archiver) maintainLocation(ctx context.Context, location *locati
 	if err := archiver.checkLocation(ctx, location, target); err != nil {
 		return err
 	}
-	if err := archiver.epoch.RepairMarker(ctx, target, location.id); err != nil {
-		return err
+	var err error
+	// A repair could restore the marker that a removal deletes.
+	if listed := archive.FindLocation(current.Archive, location.Name); listed.GetId() == location.id && listed.Removal == nil {
+		err = errors.Join(archiver.epoch.RepairMarker(ctx, target, location.id), archiver.newProtocol().PublishRecord(ctx, current, listed, target))
 	}
-	if err := archiver.epoch.RepairRecord(ctx, target, archiver.newRecord(current.LedgerId, current.Archive)); err != nil {
-		return err
-	}
-	_, err := target.ReadControl(ctx, archiver.epoch.Key)
 	return errors.Join(err, archiver.epoch.PruneLocation(ctx, target, archiver.listGroupIDs()))
 }
 

@@ -220,7 +220,7 @@ func (loop *segmentLoop) startWrite(ctx context.Context, settings *pomonav1.Arch
 func (archiver *Archiver) attemptWrite(ctx context.Context, location *location, sealed *archive.SealedSegment, needsCheck bool) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	if needsCheck {
+	if needsCheck || archiver.checkAlias(location) != nil {
 		if err := archiver.checkLocation(ctx, location, location.Location); err != nil || sealed == nil {
 			return err
 		}

@@ -29,18 +29,28 @@ type ArchiveLocation struct {
 	// FailedNodeIDs are the nodes that report an error, and Error is that of the first.
 	FailedNodeIDs []uint64 `json:"failed_node_ids,omitempty"`
 	Error         string   `json:"error,omitempty"`
+	// IsRemoving says that the ledger is copying the location's objects to the others, and will then drop it.
+	IsRemoving bool `json:"removing,omitempty"`
 }
 
 // addArchive follows the groups, because only a leader knows whether its group has a snapshot.
 func (report *Report) addArchive(status *pomonav1.GetStatusResponse) {
 	settings := status.GetArchive()
 	report.Archive = Archive{Locations: []ArchiveLocation{}, MaxUnarchivedShare: float64(settings.GetMaxUnarchivedBillionths()) / 1e9}
-	if status.GetClusterVersion() < clusterversion.Fourth || status.GetLedger().GetIsRehearsal() {
+	if status.GetLedger().GetIsRehearsal() {
+		return
+	} else if version := clusterversion.Normalize(status.GetClusterVersion()); version < clusterversion.Fourth {
+		report.addWarning("The archive is incomplete: the cluster version is %d, and the ledger archives nothing until every ledger node "+
+			"is upgraded and running. Keep taking backups.", version)
 		return
 	}
 	report.addHistory(status)
 	for _, listed := range settings.GetLocations() {
-		report.Archive.Locations = append(report.Archive.Locations, report.describeLocation(listed.Name, status.Nodes))
+		location := report.describeLocation(listed.Name, status.Nodes)
+		if location.IsRemoving = listed.Removal != nil; listed.Removal.GetError() != "" {
+			report.addWarning("The removal of archive location %s has failed, and the ledger retries it: %s", listed.Name, listed.Removal.Error)
+		}
+		report.Archive.Locations = append(report.Archive.Locations, location)
 	}
 	var incompleteCount uint32
 	var failure string

@@ -23,6 +23,8 @@ func TestUnfinishedUpgradeIsReported(t *testing.T) {
 		"Server ledger/2 has version 1 and is refused: upgrade it to version 3.",
 		"Server aggregator/a has version 1 and is refused: upgrade it to version 3.",
 		"Server relay/hospital-0/r has version 1 and is refused: upgrade it to version 3.",
+		"The archive is incomplete: the cluster version is 1, and the ledger archives nothing until every ledger node is upgraded and running. " +
+			"Keep taking backups.",
 	}
 	if !slices.Equal(report.Warnings, expectedWarnings) {
 		t.Errorf("warnings are %q, expected %q", report.Warnings, expectedWarnings)

@@ -12,6 +12,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/cli/common"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 )
 
@@ -35,13 +36,17 @@ func (app *application) withdrawTokenFile(ctx context.Context, session *common.S
 		return fmt.Errorf("no patient was withdrawn: %w", err)
 	}
 	defer input.CloseFile()
+	layout, err := session.GetLayout(ctx, &pomonav1.GetLayoutRequest{})
+	if err != nil {
+		return fmt.Errorf("no patient was withdrawn: %w", err)
+	}
 	rowsByShard, err := splitRowsByShard(ctx, session, input)
 	if err != nil {
 		return fmt.Errorf("no patient was withdrawn: %w", err)
 	}
 	hospital := session.Principal.Hospital
 	skipsUnenrolled := hospital != "" && !includesUnenrolled
-	outcome := withdrawShards(ctx, session, rowsByShard, skipsUnenrolled)
+	outcome := withdrawShards(ctx, session, layout, rowsByShard, skipsUnenrolled)
 
 	var errs []error
 	remainingCount := len(outcome.failedLines)
@@ -84,11 +89,13 @@ func splitRowsByShard(ctx context.Context, session *common.Session, input *commo
 }
 
 // withdrawShards calls all shards concurrently, so that none delays another. The result's lines are in ascending order.
-func withdrawShards(ctx context.Context, session *common.Session, rowsByShard [][]tokenfile.Row, skipsUnenrolled bool) (total withdrawalOutcome) {
+func withdrawShards(
+	ctx context.Context, session *common.Session, layout *pomonav1.GetLayoutResponse, rowsByShard [][]tokenfile.Row, skipsUnenrolled bool,
+) (total withdrawalOutcome) {
 	outcomes := make([]withdrawalOutcome, len(rowsByShard))
 	var running sync.WaitGroup
 	for shard, rows := range rowsByShard {
-		running.Go(func() { outcomes[shard] = withdrawShardRows(ctx, session, rows, skipsUnenrolled) })
+		running.Go(func() { outcomes[shard] = withdrawShardRows(ctx, session, layout, rows, skipsUnenrolled) })
 	}
 	running.Wait()
 	for _, outcome := range outcomes {
@@ -103,7 +110,9 @@ func withdrawShards(ctx context.Context, session *common.Session, rowsByShard []
 
 // withdrawShardRows stops if ResolvePatients fails, which needs only the shard of rows. It continues if
 // WithdrawPatients fails, which also needs the shard of each merged duplicate's kept token.
-func withdrawShardRows(ctx context.Context, session *common.Session, rows []tokenfile.Row, skipsUnenrolled bool) (outcome withdrawalOutcome) {
+func withdrawShardRows(
+	ctx context.Context, session *common.Session, layout *pomonav1.GetLayoutResponse, rows []tokenfile.Row, skipsUnenrolled bool,
+) (outcome withdrawalOutcome) {
 	recordFailure := func(failedRows []tokenfile.Row, err error) {
 		outcome.failedLines = append(outcome.failedLines, common.ConvertAll(failedRows, func(row tokenfile.Row) int { return row.Line })...)
 		outcome.err = cmp.Or(outcome.err, err)
@@ -111,7 +120,10 @@ func withdrawShardRows(ctx context.Context, session *common.Session, rows []toke
 	for start := 0; start < len(rows); start += common.ResolveBatchLength {
 		batch := rows[start:min(start+common.ResolveBatchLength, len(rows))]
 		if skipsUnenrolled {
-			response, err := session.ResolvePatients(ctx, &pomonav1.ResolvePatientsRequest{Tokens: common.JoinRowTokens(batch)})
+			// Indexes could wait for the archive, and a withdrawal must take effect during its outage.
+			response, err := session.ResolvePatients(ctx, &pomonav1.ResolvePatientsRequest{
+				Tokens: common.JoinRowTokens(batch), OmitsIndexes: layout.ClusterVersion >= clusterversion.Fifth,
+			})
 			if err != nil {
 				recordFailure(rows[start:], err)
 				break

@@ -2,6 +2,7 @@
 //
 //	rules.go        which commands and queries wait
 //	calls.go        runs each call on the local replica, through its group's [archive.Gate]
+//	queries.go      which results of a gated query need no wait
 //	segments.go     one goroutine reads the logs and writes segments
 //	snapshots.go    each group's leader takes its snapshots
 //	models.go       each decision group's leader writes the latest models
@@ -97,6 +98,8 @@ type group struct {
 	snapshotWakeups chan struct{}
 	// pinned is set for a decision group.
 	pinned pinnedState
+	// archivedSlotCount is a lower bound on the slots of a shard that a restore has.
+	archivedSlotCount atomic.Uint64
 
 	mutex     sync.Mutex // guards the fields below
 	gate      archive.Gate[heldResult]
@@ -181,6 +184,7 @@ func (archiver *Archiver) Run(ctx context.Context) {
 	running.Go(func() { archiver.runMaintenance(ctx) })
 	running.Go(func() { archiver.repairReadDamage(ctx) })
 	running.Go(func() { archiver.recheckLosses(ctx) })
+	running.Go(func() { archiver.sampleSlots(ctx) })
 	archiver.writeSegments(ctx)
 	running.Wait()
 }

@@ -215,8 +215,7 @@ func (archiver *Archiver) Query(ctx context.Context, groupID uint32, query []byt
 
 func (archiver *Archiver) deliverQueryResult(id sharding.GroupID, result []byte, done func([]byte, error)) {
 	group := archiver.groups[id]
-	_, barrierIndex := archiver.lockGate(group)
-	archiver.deliverAndUnlock(group, barrierIndex, heldResult{result: result, done: done})
+	archiver.deliverAndUnlock(group, archiver.lockQueryGate(group, result), heldResult{result: result, done: done})
 }
 
 // QueryLocal queries this node's replica, which may be a follower. It fails where the leader's result would wait.
@@ -227,7 +226,7 @@ func (archiver *Archiver) QueryLocal(groupID uint32, query []byte) (result []byt
 		return result, err
 	}
 	group := archiver.groups[id]
-	_, barrierIndex := archiver.lockGate(group)
+	barrierIndex := archiver.lockQueryGate(group, result)
 	defer group.mutex.Unlock()
 	if !group.gate.IsArchived(barrierIndex) && archiver.isRequiredLocked(group) {
 		return nil, errUnarchivedBarrier

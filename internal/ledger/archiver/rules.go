@@ -69,7 +69,7 @@ func (table operationTable[Value]) findOperation(message []byte) (value Value, o
 
 var rulesByKind = map[pomonav1.GroupKind]operationTable[Rule]{
 	pomonav1.GroupKind_GROUP_KIND_CATALOG: newOperationTable(&statev1.CatalogCommand{}, map[Rule][]protoreflect.Name{
-		// update_archive is written to the locations before it is proposed.
+		// A restore reads the settings of update_archive from the records, and a lost location is replaced while none works.
 		RuleNoWait: {
 			"initialize_placement", "assign_ledger_id", "raise_cluster_version", "apply_plan", "finish_move", "update_archive",
 			"confirm_merge", "advance_ceiling_cursor", "add_decision_groups", "finish_growth",
@@ -107,6 +107,8 @@ var gatedQueriesByKind = map[pomonav1.GroupKind]operationTable[bool]{
 
 var (
 	enterVersionNumber = getFieldNumber(&statev1.VersionCommand{}, "enter_version")
+	resolveNumber      = getFieldNumber(&statev1.ShardQuery{}, "resolve")
+	isInternalNumber   = getFieldNumber(&statev1.Resolve{}, "is_internal")
 	reserveStudyNumber = getFieldNumber(&statev1.Reserve{}, "study")
 	reserveCostsNumber = getFieldNumber(&statev1.Reserve{}, "cost_units")
 	batchNumber        = getFieldNumber(&statev1.ShardCommand{}, "reserve_batch")
@@ -245,6 +247,9 @@ func GetBarrierFunc(groupID uint32) func(command []byte) bool {
 // IsGatedQuery reports whether the result of a marshalled query waits for the group's last barrier.
 func IsGatedQuery(id sharding.GroupID, query []byte) bool {
 	isGated, _, _ := gatedQueriesByKind[id.GetKind()].findOperation(query)
+	if isGated && id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
+		return findField(findField(query, resolveNumber), isInternalNumber) == nil
+	}
 	return isGated
 }
 

@@ -139,6 +139,8 @@ type Resolution struct {
 	// UnknownPositions and UnavailableShards are in ascending order.
 	UnknownPositions  []uint32
 	UnavailableShards []uint32
+	// Failure is the error of the first of UnavailableShards.
+	Failure error
 	// refusal is set if one of UnavailableShards is overloaded.
 	refusal error
 }
@@ -150,6 +152,25 @@ func (coordinator *Coordinator) ResolveTokens(ctx context.Context, hospital stri
 		return nil, err
 	}
 	return resolution, resolution.refusal
+}
+
+// FindUnknownTokens returns the ascending positions of the tokens that hospital has not enrolled. It reveals and caches
+// no index, so with isUngated, which needs cluster version 5, it does not wait for the archive.
+func (coordinator *Coordinator) FindUnknownTokens(ctx context.Context, hospital string, tokens []patient.Token, isUngated bool) ([]uint32, error) {
+	parts := coordinator.splitTokens(tokens)
+	unknown, errs := make([][]uint32, len(parts)), make([]error, len(parts))
+	runInParallel(len(parts), func(index int) {
+		errs[index] = parts[index].visitBatches(func(batch shardTokens) error {
+			query := makeResolveQuery(hospital, batch)
+			query.GetResolve().IsInternal = isUngated
+			result, err := coordinator.router.QueryShard(ctx, batch.shard, query)
+			for _, offset := range result.GetResolution().GetUnknownPositions() {
+				unknown[index] = append(unknown[index], batch.positions[offset])
+			}
+			return err
+		})
+	})
+	return slices.Sorted(slices.Values(slices.Concat(unknown...))), cmp.Or(errs...)
 }
 
 // resolveAvailableTokens counts an overloaded shard as unavailable.
@@ -194,7 +215,7 @@ func (coordinator *Coordinator) resolveAvailableTokens(ctx context.Context, hosp
 		if apierror.GetReason(err) == apierror.Overloaded {
 			resolution.refusal = err
 		}
-		resolution.UnavailableShards = append(resolution.UnavailableShards, parts[index].shard)
+		resolution.UnavailableShards, resolution.Failure = append(resolution.UnavailableShards, parts[index].shard), cmp.Or(resolution.Failure, err)
 	}
 	if len(resolution.UnavailableShards) > 0 {
 		// A shard is resolved as a whole, so its cached tokens do not count either.

@@ -13,6 +13,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/patient/enrollment"
 )
@@ -113,12 +114,18 @@ func (service *Service) ResolvePatients(
 	if err != nil {
 		return nil, err
 	}
+	if request.OmitsIndexes {
+		isUngated := service.members.Placements.GetClusterVersion() >= clusterversion.Fifth
+		unknownPositions, err := service.coordinator.FindUnknownTokens(ctx, getHospital(ctx), tokens, isUngated)
+		return &pomonav1.ResolvePatientsResponse{UnknownPositions: unknownPositions}, err
+	}
 	resolution, err := service.coordinator.ResolveTokens(ctx, getHospital(ctx), tokens)
 	if err != nil {
 		return nil, err
 	}
 	if len(resolution.UnavailableShards) > 0 {
-		return nil, apierror.New(apierror.Unavailable, "shards %v did not answer", resolution.UnavailableShards)
+		return nil, apierror.New(apierror.Unavailable, "shards %v did not answer: %s", resolution.UnavailableShards,
+			apierror.ConvertToDetail(resolution.Failure).Message)
 	}
 	return &pomonav1.ResolvePatientsResponse{PatientIndexes: resolution.Indexes, UnknownPositions: resolution.UnknownPositions}, nil
 }

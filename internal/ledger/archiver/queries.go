@@ -1,0 +1,88 @@
+package archiver
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// The result of a gated query waits for its group's last barrier, unless it shows only what is known to be archived.
+// Otherwise one unarchived enrollment would block the reads of every patient of its shard throughout an outage.
+
+var (
+	resolutionNumber = getFieldNumber(&statev1.ShardResult{}, "resolution")
+	indexesNumber    = getFieldNumber(&pomonav1.ResolvePatientsResponse{}, "patient_indexes")
+)
+
+// slotSample says that a shard had slotCount slots when its log ended at or before index.
+type slotSample struct{ index, slotCount uint64 }
+
+// sampleSlots raises each shard's archivedSlotCount until ctx ends. Slots are assigned in order, and never reassigned.
+func (archiver *Archiver) sampleSlots(ctx context.Context) {
+	samples := make([]slotSample, archiver.configuration.Ledger.ShardCount)
+	for sleep(ctx, archive.FlushInterval/4, nil) {
+		for shard, sample := range samples {
+			group := archiver.groups[sharding.MakeShardID(uint32(shard))]
+			archiver.lockGate(group)
+			isArchived := group.gate.IsArchived(sample.index)
+			if group.mutex.Unlock(); !isArchived {
+				continue
+			}
+			group.archivedSlotCount.Store(sample.slotCount)
+			if archiver.host.GetAppliedIndex(uint32(group.id)) <= sample.index {
+				continue
+			}
+			err := archiver.host.ReadLocal(uint32(group.id), func(machine statestore.StateMachine) {
+				if _, isLedgerMachine := machine.(*versioned.Machine); isLedgerMachine {
+					sample.slotCount = uint64(versioned.Unwrap(machine).(*budget.Shard).CountSlots())
+				}
+			})
+			if index, _, positionErr := archiver.host.ReadAppliedPosition(ctx, uint32(group.id)); err == nil && positionErr == nil {
+				samples[shard] = slotSample{index, sample.slotCount}
+			}
+		}
+	}
+}
+
+// isArchivedResult reports whether a restore would give the marshalled result of a gated query the same meaning.
+func (archiver *Archiver) isArchivedResult(group *group, result []byte) bool {
+	switch group.id.GetKind() {
+	case pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD:
+		resolution, slotCount := findField(result, resolutionNumber), group.archivedSlotCount.Load()
+		for packed := findField(resolution, indexesNumber); len(packed) > 0; {
+			index, length := protowire.ConsumeVarint(packed)
+			if length < 0 || uint64(patient.GetSlot(patient.Index(index))) >= slotCount {
+				return false
+			}
+			packed = packed[length:]
+		}
+		return resolution != nil
+	case pomonav1.GroupKind_GROUP_KIND_DECISION:
+		// An addition of groups finishes only once every delegation is archived.
+		current := archiver.placements.GetPlacement()
+		finishedCount := uint64(placement.CountDecisionGroups(current))
+		if current.IsGrowing {
+			finishedCount = uint64(current.PreviousGroupCount)
+		}
+		return ReadShareDivisor(result) <= finishedCount
+	}
+	return false
+}
+
+// lockQueryGate locks group, and returns the index that the result of a gated query waits for, or zero.
+func (archiver *Archiver) lockQueryGate(group *group, result []byte) uint64 {
+	if _, barrierIndex := archiver.lockGate(group); !group.gate.IsArchived(barrierIndex) && !archiver.isArchivedResult(group, result) {
+		return barrierIndex
+	}
+	return 0
+}

@@ -100,6 +100,22 @@ def test_new_ledger_indexes_keep_each_patients_records():
         run_session(study)
 
 
+def test_loop_reports_a_patient_without_labels_and_continues():
+    study = ScriptedStudy([[0]])
+    study.evaluation_task, study.evaluation_groups, study._connection = "binary", {}, Mock()
+    study._connection.send_request.return_value = {"is_expired": False}, b""
+    current = next(iter(study))
+    with pytest.raises(ValueError, match="expected one of each for every row"):
+        current.add_evaluation(current.patients[0], 0.5)
+    current.add_evaluation(current.patients[0], np.nan, [], [])
+    operation, payload = study._connection.send_request.call_args.args
+    assert (operation, np.frombuffer(payload, "<u4")[:2].tolist(), len(payload)) == (
+        "add_evaluated_patients",
+        [0, 0],
+        12,
+    )
+
+
 def test_blocked_log_of_an_unfinished_patient_does_not_delay_the_next_join(monkeypatch):
     has_joined_again, results = threading.Event(), []
     settings = "round_count", "clip_norm", "sampling_rate", "min_training_seconds", "max_training_seconds"

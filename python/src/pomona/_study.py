@@ -152,7 +152,7 @@ class Round:
         self,
         patient: Patient,
         loss: float,
-        labels: ArrayLike = (),
+        labels: ArrayLike | None = None,
         predictions: ArrayLike = (),
         *,
         gradient_norm: float = math.nan,
@@ -161,12 +161,13 @@ class Round:
         """Add one patient's loss, with a label and a prediction for each row unless the task is regression.
 
         A binary label is 0 or 1, and its prediction the probability of 1. Multiclass ones are class indexes.
+        A patient whose `labels` is empty is in no figure.
         `gradient_norm` is that of the patient's gradient before clipping, for the study's clipped fraction. `groups`
         has the patient's value of each attribute of `Study.evaluation_groups`.
         """
-        label_array, prediction_array = np.ravel(labels), np.ravel(predictions)
+        label_array, prediction_array = np.ravel(() if labels is None else labels), np.ravel(predictions)
         needs_labels = self._study.evaluation_task in ("binary", "multiclass")
-        if label_array.size != prediction_array.size or (needs_labels and label_array.size == 0):
+        if label_array.size != prediction_array.size or (needs_labels and labels is None):
             raise ValueError(
                 f"labels has {label_array.size} values and predictions {prediction_array.size}, "
                 "expected one of each for every row"

@@ -29,6 +29,8 @@ const (
 	// countMargin, in standard deviations, turns the noised count into an upper bound that fails with
 	// probability 3e-7.
 	countMargin = 5
+	// minSubgroupCount, in standard deviations, is the smallest subgroup for which the test of empty sums keeps its error rate.
+	minSubgroupCount = 2
 	// maxEmptySumEvidence is ln(10,000). A study whose trainers all contribute exceeds it less than
 	// once in 10,000 rounds.
 	maxEmptySumEvidence = 4 * math.Ln10
@@ -41,6 +43,8 @@ type Round struct {
 	ExpectedPatientCount float64
 	// BaseVersion is the version that the round trained from.
 	BaseVersion uint64
+	// HasSubgroup is set if the study's where selects a secret part of the charged patients, so that ExpectedPatientCount is only a bound.
+	HasSubgroup bool
 }
 
 // Rejection explains why a sum is not applied.
@@ -95,5 +99,8 @@ func CheckRound(previous *pomonav1.NoiseCheck, round Round) (*pomonav1.NoiseChec
 func computeEmptySumEvidence(round Round) float64 {
 	deviation := round.Sum.CountStandardDeviation
 	expected := min(round.ExpectedPatientCount/deviation, 2*countMargin)
+	if round.HasSubgroup {
+		expected = min(expected, minSubgroupCount)
+	}
 	return expected * (expected/2 - round.Sum.NoisedCount/deviation)
 }

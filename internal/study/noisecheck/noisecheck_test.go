@@ -10,11 +10,12 @@ import (
 
 // simulatedStudy draws the noised counts of a study whose coordinates have the given deviation.
 type simulatedStudy struct {
-	gradient  []float64
-	deviation float64
-	random    *rand.Rand
-	check     *pomonav1.NoiseCheck
-	version   uint64
+	gradient    []float64
+	deviation   float64
+	random      *rand.Rand
+	check       *pomonav1.NoiseCheck
+	version     uint64
+	hasSubgroup bool
 }
 
 func newSimulatedStudy(parameterCount int, deviation float64) *simulatedStudy {
@@ -25,7 +26,7 @@ func newSimulatedStudy(parameterCount int, deviation float64) *simulatedStudy {
 func (study *simulatedStudy) runRound(expectedCount, actualCount float64) (rejection *Rejection) {
 	sum := quantization.Sum{Gradient: study.gradient, CountStandardDeviation: 8 * study.deviation}
 	sum.NoisedCount = actualCount + sum.CountStandardDeviation*study.random.NormFloat64()
-	study.check, rejection = CheckRound(study.check, Round{sum, expectedCount, study.version})
+	study.check, rejection = CheckRound(study.check, Round{sum, expectedCount, study.version, study.hasSubgroup})
 	study.version++
 	return rejection
 }
@@ -84,6 +85,23 @@ func TestEmptySumsReturnToLastGoodVersion(t *testing.T) {
 		t.Logf("%s: mean delay %.2f, mean error of LastGoodVersion %.2f", testCase.name, meanDelay, meanVersionError)
 		if meanDelay > testCase.maxMeanDelay || meanVersionError > 1.5 {
 			t.Errorf("%s: expected at most %v and 1.5", testCase.name, testCase.maxMeanDelay)
+		}
+	}
+}
+
+// The count's deviation is 168, and 6,000 patients are charged.
+func TestSubgroupIsRejectedOnlyIfItIsEmpty(t *testing.T) {
+	const roundCount = 100_000
+	for subgroupCount, expected := range map[float64][2]int{600: {0, roundCount / 10_000}, 340: {0, roundCount / 10_000}, 0: {roundCount / 7, roundCount}} {
+		study, rejectionCount := newSimulatedStudy(14, 21), 0
+		study.hasSubgroup = true
+		for range roundCount {
+			if study.runRound(6000, subgroupCount) != nil {
+				rejectionCount++
+			}
+		}
+		if rejectionCount < expected[0] || rejectionCount > expected[1] {
+			t.Errorf("a subgroup of %v has %d rejections, expected %d to %d", subgroupCount, rejectionCount, expected[0], expected[1])
 		}
 	}
 }

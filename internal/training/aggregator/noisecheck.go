@@ -23,6 +23,7 @@ func (runner *studyRunner) checkNoise(
 		Sum:                  sum,
 		ExpectedPatientCount: float64(chargedCount) * spec.GetSamplingRate(),
 		BaseVersion:          latest.metadata.GetVersion(),
+		HasSubgroup:          spec.GetData().GetWhere() != "",
 	})
 	if rejection == nil {
 		return nil, nil

@@ -68,6 +68,8 @@ type Agent struct {
 	timing                  Timing
 	approvals               *approval.Store // may be nil
 	closeOnce               sync.Once
+	// failureMonitors maps a specification's hash to a *[2]failureMonitor.
+	failureMonitors sync.Map
 
 	mutex sync.Mutex // guards keys
 	keys  map[identity.Epoch]*epochKey
@@ -145,7 +147,9 @@ func (agent *Agent) OpenStudy(ctx context.Context, name string, approvedHash sec
 		return nil, fmt.Errorf("study %q has specification hash %x, but the approved hash is %x", name, hash, approvedHash)
 	}
 	feed.studyCount.Add(1)
-	return &Study{agent: agent, feed: feed}, nil
+	study := &Study{agent: agent, feed: feed}
+	study.trainer.failures, study.evaluator.failures = agent.getFailureMonitors(approvedHash)
+	return study, nil
 }
 
 // getEpochKey returns the key of an announced epoch, and generates it on first use. Epochs far from

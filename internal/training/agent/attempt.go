@@ -94,7 +94,7 @@ func (study *Study) AwaitAttempt(ctx context.Context) (*Attempt, error) {
 }
 
 func (study *Study) awaitJoinableAttempt(ctx context.Context) (*Attempt, error) {
-	if err := cmp.Or(study.trainer.failures.checkAttempts(), study.evaluator.failures.checkAttempts()); err != nil {
+	if err := cmp.Or(study.trainer.attempts.checkAttempts(), study.evaluator.attempts.checkAttempts()); err != nil {
 		return nil, err
 	}
 	for {
@@ -108,7 +108,7 @@ func (study *Study) awaitJoinableAttempt(ctx context.Context) (*Attempt, error) 
 			continue
 		}
 		attempt := study.newAttempt(latest)
-		err := cmp.Or(attempt.checkPatientFailures(ctx, &study.trainer.failures), attempt.checkPatientFailures(ctx, &study.evaluator.failures))
+		err := cmp.Or(attempt.checkPatientFailures(ctx, study.trainer.failures), attempt.checkPatientFailures(ctx, study.evaluator.failures))
 		if study.returned.CompareAndSwap(previous, latest) || err != nil {
 			return attempt, err
 		}

@@ -11,6 +11,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/privacy/noise"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
+	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
 
 // This file ends the participation of a trainer that keeps failing. The service sees that, so the decision uses only failures of the
@@ -49,19 +50,32 @@ type failureCount struct {
 	hasBundle                        bool
 }
 
-// failureMonitor follows one kind of round of one Study. It is safe for concurrent use.
-type failureMonitor struct {
+// attemptMonitor follows one kind of round of one Study. It is safe for concurrent use.
+type attemptMonitor struct {
 	mutex sync.Mutex // guards the fields below
 	// failedAttemptCount is of consecutive attempts, and lastErr is the cause of the last one.
 	failedAttemptCount int
 	lastErr            error
+}
+
+// failureMonitor follows one kind of round of one study. The Agent keeps it, because a program that starts again after each round,
+// as a bundle does when its table changes, would otherwise never have a count scored. It is safe for concurrent use.
+type failureMonitor struct {
+	mutex sync.Mutex // guards the fields below
 	// pending is of the last update, whose outcome the next round's announcement gives.
 	pending *failureCount
 	score   float64
 }
 
+// getFailureMonitors returns those of the study's training and evaluation rounds.
+func (agent *Agent) getFailureMonitors(specHash secagg.Hash) (training, evaluation *failureMonitor) {
+	stored, _ := agent.failureMonitors.LoadOrStore(specHash, new([2]failureMonitor))
+	monitors := stored.(*[2]failureMonitor)
+	return &monitors[0], &monitors[1]
+}
+
 // recordTrainerResult takes nil for an attempt whose update has the trainer's results.
-func (monitor *failureMonitor) recordTrainerResult(err error) {
+func (monitor *attemptMonitor) recordTrainerResult(err error) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	if monitor.lastErr = err; err == nil {
@@ -72,7 +86,7 @@ func (monitor *failureMonitor) recordTrainerResult(err error) {
 }
 
 // checkAttempts restarts the count when it fails, so that a caller may try again.
-func (monitor *failureMonitor) checkAttempts() error {
+func (monitor *attemptMonitor) checkAttempts() error {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	if monitor.failedAttemptCount < maxFailedAttemptCount {
@@ -89,7 +103,7 @@ func (update *Update) recordFailures() error {
 		return err
 	}
 	attempt := update.attempt
-	monitor := &attempt.trainer.failures
+	monitor := attempt.trainer.failures
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	monitor.pending = &failureCount{

@@ -85,6 +85,25 @@ func TestFailedPatientsEndParticipationOnlyAfterCharges(t *testing.T) {
 	}
 }
 
+func TestChargedFailuresOutlastTheStudyHandle(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.editSpec(func(spec *pomonav1.StudySpec) { spec.RoundCount = 6 })
+	agent, failing := fixture.newAgent("a"), newConstantTrainer(nil, errors.New("failed"))
+	// The test starts again in round 4, as after a new approval.
+	for round, expectedErr := range []error{nil, nil, nil, ErrChargedFailures, nil, nil} {
+		study := testutil.Must(agent.OpenStudy(t.Context(), testStudyName, fixture.spec.Hash))
+		fixture.announceRound(study, uint64(round+1), &pomonav1.CommitSummary{Round: uint64(round), Attempt: 1, SurvivorMask: []byte{0xf}})
+		attempt, err := study.AwaitAttempt(t.Context())
+		if !errors.Is(err, expectedErr) {
+			t.Fatalf("round %d: error is %v, expected %v", round+1, err, expectedErr)
+		}
+		if err == nil {
+			mustSucceed(t, attempt.ContributeUpdate(t.Context(), listEvenPatients(100), failing))
+		}
+		study.Close()
+	}
+}
+
 func TestFailureOfAllSelectedPatientsEndsParticipation(t *testing.T) {
 	const roundCount = 6
 	for _, testCase := range []struct {
@@ -245,7 +264,7 @@ func TestLatenessInShortWindowIsNoFailure(t *testing.T) {
 			restartSchedule(update, testCase.uploadWindow)
 			expectError(t, update.Train(t.Context(), nil, waitForDeadline), ErrTrainerTooSlow.Error())
 		})
-		if count := update.attempt.trainer.failures.failedAttemptCount; count != testCase.expectedCount {
+		if count := update.attempt.trainer.attempts.failedAttemptCount; count != testCase.expectedCount {
 			t.Errorf("%+v: failedAttemptCount is %d", testCase, count)
 		}
 	}

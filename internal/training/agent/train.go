@@ -21,7 +21,8 @@ type Trainer func(ctx context.Context, model *model.Model, update *Update) error
 type trainerState struct {
 	// lateCount is the number of dropouts that have raised the default training time.
 	lateCount atomic.Int32
-	failures  failureMonitor
+	attempts  attemptMonitor
+	failures  *failureMonitor
 	// runningCalls maps a patient.Index to a chan struct{}, which is closed when the patient's call of AddGradients or
 	// AddEvaluatedPatients returns.
 	runningCalls sync.Map
@@ -119,7 +120,7 @@ func (update *Update) endTraining(trainerErr error, isLate bool) error {
 func (update *Update) recordResult(trainerErr error, isLate bool) error {
 	attempt := update.attempt
 	if !isLate || !errors.Is(trainerErr, ErrTrainerTooSlow) {
-		attempt.trainer.failures.recordTrainerResult(trainerErr)
+		attempt.trainer.attempts.recordTrainerResult(trainerErr)
 		return trainerErr
 	}
 	_, longest := attempt.feed.computeTrainingWindow()
@@ -129,7 +130,7 @@ func (update *Update) recordResult(trainerErr error, isLate bool) error {
 		attempt.trainer.lateCount.Add(1)
 		return fmt.Errorf("%w; the next attempt has up to %v", err, attempt.selectTrainingTime())
 	case attempt.IsSampleVisible() || !attempt.isShortened(update.schedule):
-		attempt.trainer.failures.recordTrainerResult(err)
+		attempt.trainer.attempts.recordTrainerResult(err)
 	}
 	return err
 }

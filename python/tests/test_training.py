@@ -404,7 +404,6 @@ def test_train_study_evaluates_groups_and_the_clipped_fraction(cluster: DevClust
     for changes, error_type, message in [
         ({"metrics": None}, ValueError, "evaluation.task binary: pass metrics"),
         ({"groups": None}, ValueError, "evaluated by 'sex', but groups gives no patient"),
-        ({"groups": {token: {"sex": "f"}}}, ValueError, "evaluated by 'sex'"),
         ({"examples": []}, ValueError, "expected a list of fictitious patients"),
         ({"examples": records[0]}, ValueError, "examples is a dict"),
         ({"patients": records}, TypeError, "patients is a list, expected a mapping"),

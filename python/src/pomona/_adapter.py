@@ -21,7 +21,7 @@ from pomona._patients import Layout, PatientList, PatientTable, RowTable, find_l
 from pomona._preflight import is_finite_result, try_patient
 from pomona._processes import fork_lock
 from pomona._stock_losses import create_metrics_function
-from pomona._study import Grouping
+from pomona._study import Grouping, has_secret_cohort
 from pomona._weights import unwrap_module
 
 LossFunction = Callable[[Any, Any], torch.Tensor]
@@ -117,7 +117,8 @@ def _accepts_arguments(signature: inspect.Signature, arguments: Any, keywords: A
 def _load_cohort(rows: Rows, options: Options) -> Cohort:
     """The layout of the fictitious rows is that of the columns, of `example_item`, or of every single item."""
     name, dataset, grouping = rows
-    if len(dataset) == 0:
+    # The service sees a refusal, so a bundle gets the same checks whatever rows it has, and also without any.
+    if len(dataset) == 0 and not has_secret_cohort():
         return Cohort(PatientList([]), lambda _: Examples([], [], "", []))
     patients: PatientTable
     with fork_lock:
@@ -125,6 +126,10 @@ def _load_cohort(rows: Rows, options: Options) -> Cohort:
         columns = _find_columns(dataset)
     if columns is not None:
         layout, patients = _find_row_layout(name, columns), RowTable(columns, grouping.row_indexes, grouping.offsets)
+    elif has_secret_cohort():
+        raise TypeError(
+            f"{name} is a {type(dataset).__name__}, expected a TensorDataset in a bundle: or use train_study"
+        )
     else:
         pairs = _read_patients(rows)
         patients, layouts = PatientList(pairs), [_find_row_layout(name, pair) for pair in pairs]

@@ -16,7 +16,7 @@ from pomona._patients import Indexes
 from pomona._processes import fork_lock
 from pomona._randomness import derive_round_key
 from pomona._scheduler import Report
-from pomona._study import Round, Study, StudyResult, _logger
+from pomona._study import Round, Study, StudyResult, _logger, has_secret_cohort
 from pomona._weights import (
     DIGEST_PREFIX,
     check_digest,
@@ -48,11 +48,14 @@ def check_tensors(study: Study, model: torch.nn.Module, frozen_sha256: str | Non
 
 
 def encode_groups(study: Study, evaluation_tokens: Sequence[str], groups: Groups | None) -> NDArray[np.int32]:
-    """Return the groups of each evaluation patient, or raise ValueError if an attribute has a value for nobody."""
+    """Return the groups of each evaluation patient, or raise ValueError if the study needs `groups` and has none.
+
+    The service sees a refusal, so no patient's value may decide one.
+    """
     first_rows = study._groupings[True].get_first_rows().tolist() if study.evaluation_task else []
     encoded = study._encode_groups([(groups or {}).get(evaluation_tokens[row], {}) for row in first_rows])
     for (attribute, values), column in zip(study.evaluation_groups.items(), encoded.T, strict=True):
-        if len(column) and (column < 0).all():
+        if groups is None and (len(column) or has_secret_cohort()):
             raise ValueError(
                 f"study {study.name!r} is evaluated by {attribute!r}, but groups gives no patient one of its values "
                 f"{list(values)}: pass groups={{token: {{{attribute!r}: {values[0]!r}}}, ...}}"

@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike, NDArray
 from pomona._connection import PROTOCOL_VERSION, AgentError, AgentUnavailableError, Connection, Header
 
 SOCKET_VARIABLE = "POMONA_AGENT_SOCKET"
+STUDY_VARIABLE = "POMONA_STUDY"
 
 _RECONNECT_DELAY_SECONDS = 0.25
 _MAX_LOG_THREAD_COUNT = 16
@@ -49,6 +50,11 @@ class StudyResult:
     end_reason: Literal["study_ended", "round_limit"]
     # The attempts in which every patient finished before the deadline.
     submitted_attempt_count: int
+
+
+def has_secret_cohort() -> bool:
+    """Return whether a runner has started this program. A study's `where` then decides whether it has any patient."""
+    return STUDY_VARIABLE in os.environ
 
 
 def list_tokens(argument_name: str, tokens: Iterable[str]) -> list[str]:

@@ -10,11 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pomona._connection import Connection
-from pomona._study import SOCKET_VARIABLE
+from pomona._study import SOCKET_VARIABLE, STUDY_VARIABLE
 
 __all__ = ["Table", "get_frozen_weights_path", "get_study_name", "read_patients", "read_table"]
 
-_STUDY_VARIABLE = "POMONA_STUDY"
 _WEIGHTS_VARIABLE = "POMONA_FROZEN_WEIGHTS"
 _KEY_BYTES = 32
 _MILLISECONDS_PER_DAY = 86_400_000
@@ -40,7 +39,7 @@ def _get_variable(name: str) -> str:
 
 def get_study_name() -> str:
     """Return the name to pass to `train_study`. One bundle can serve several studies."""
-    return _get_variable(_STUDY_VARIABLE)
+    return _get_variable(STUDY_VARIABLE)
 
 
 def get_frozen_weights_path(name: str) -> Path:

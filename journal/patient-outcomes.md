@@ -32,6 +32,17 @@ A patient has one outcome, and `internal/training/agent/outcome.go` maps it to t
 - The socket has a new request, `add_skipped`, and so a version 3. The package announces it, so that an earlier agent refuses at `open` and not in
   the first round that has a skipped patient.
 
+CPU time, alternately with version 4 on a machine with a load average above 100. It includes the [restoration of a patient's state](bugs/python-patient-method-state-leaks.md).
+
+| Three runs | Version 4 | Now |
+| --- | --- | --- |
+| `compare.py --baseline none --round-count 5`, median round of 1,500 batched patients | 255, 245, 235 ms | 271, 239, 244 ms |
+| One patient computed alone with 100,000 parameters: a dictionary | 653, 646, 593 µs | 703, 614, 676 µs |
+| A dataclass | 632, 642, 743 µs | 846, 824, 733 µs |
+| A closure | 566, 554, 656 µs | 4,181, 4,150, 3,440 µs |
+
+An unnamed package that the functions use adds a comparison of its objects to each call that is computed alone: 0.01 to 1.3 ms for 11 that we tried, and 14 ms for NetworkX.
+
 ## Tests
 
 `TestPatientsEffectDependsOnlyOnTheirOwnOutcome` for Go, and `python/tests/test_neighbors.py` for Python through real agents.

@@ -18,6 +18,6 @@ list of named packages are trusted.
 - A new process for every patient. It needs no graph, but each worker copies the model and builds its snapshots before its first call.
 
 **Cost.** A cache that is cold when training starts is refilled in each call. A patient who is a closure costs a snapshot of the whole graph. An unnamed package whose code references an iterator is
-refused, as the program's own code is. [Measurements](../patient-outcomes.md#cost).
+refused, as the program's own code is. One of 13 packages that we tried was, for an `itertools.count`, so such a counter now fails only a call that advances it. [Measurements](../patient-outcomes.md#cost).
 
 **Test.** `python/tests/test_patient_state.py`, and `test_neighbors.py`.

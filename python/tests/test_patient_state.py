@@ -1,6 +1,7 @@
 """State that only a patient, a cache or an installed package reaches does not pass to the next patient."""
 
 import importlib
+import itertools
 import sys
 from collections import defaultdict
 from dataclasses import dataclass
@@ -135,6 +136,12 @@ def test_state_of_one_patient_that_cannot_be_saved_fails_only_that_patient():
     iterator = iter([1])
     study = create_study([lambda: next(iterator), lambda: 2], {0: 1})
     assert (study.run_round().item(), study.zeroed_counts) == (2, {"ValueError": 1})
+
+
+def test_counter_fails_only_the_patient_who_advances_it():
+    counter = itertools.count(2)
+    study = create_study([lambda: next(counter), lambda: int(repr(counter) == "count(2)")], lambda: bool(counter))
+    assert (study.run_round().item(), study.zeroed_counts) == (1, {"RestorationError": 1})
 
 
 PACKAGE_SOURCE = """

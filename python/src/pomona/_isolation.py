@@ -204,7 +204,7 @@ class PatientRunner:
                 except Exception as error:
                     raise RestorationError(
                         f"the state of the model or the loss cannot be restored ({type(error).__name__}): assign a new "
-                        "value to an attribute instead of modifying its object in place"
+                        "value to an attribute of a module instead of modifying its object in place"
                     ) from error
 
     def call_function(self, is_training: bool, patient: Any) -> Any:

@@ -9,7 +9,7 @@ from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
-from itertools import chain
+from itertools import chain, count
 from types import CellType
 from typing import Any
 
@@ -119,7 +119,7 @@ class StateSnapshot:
 
     def __init__(self, graph: ObjectGraph, base: "StateSnapshot | None" = None) -> None:
         for iterator in graph.select_instances(Iterator):
-            if not hasattr(iterator, "__dict__"):
+            if not hasattr(iterator, "__dict__") and type(iterator) is not count:
                 raise ValueError(
                     f"the model or the loss references an iterator of type {type(iterator).__name__}, which "
                     "cannot be reset for each patient: keep its state as a number in an attribute of a module"
@@ -212,6 +212,8 @@ def _create_restorers(graph: ObjectGraph) -> Iterator[Callable[[], None]]:
             yield partial(_restore_array, value, np.array(value))
         elif issubclass(kind, bytearray | array.array):
             yield partial(operator.setitem, value, slice(None), copy.copy(value))
+        elif kind is count:
+            yield partial(_check_counter, value, repr(value))
         elif is_program_cache(value):
             yield _SavedCache(value).restore_entries
         elif issubclass(kind, RecursiveScriptModule):
@@ -228,6 +230,12 @@ def _read_slot(slot: Any, owner: object) -> object:
 def _restore_slot(slot: Any, owner: object, value: object) -> None:
     if _read_slot(slot, owner) is not value:
         slot.__delete__(owner) if value is _MISSING else slot.__set__(owner, value)
+
+
+def _check_counter(counter: object, saved_text: str) -> None:
+    """A counter cannot be reset. Packages keep one for identifiers, and it is harmless unless a call advances it."""
+    if repr(counter) != saved_text:
+        raise ValueError("a call has advanced an itertools.count")
 
 
 def _restore_array(values: NDArray[Any], content: NDArray[Any]) -> None:

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -38,6 +40,9 @@ func TestMain(m *testing.M) {
 		err = runFakeServer(identity.Role(os.Args[1]), os.Args[2], os.Args[4])
 	case len(os.Args) == 3 && os.Args[1] == "parent":
 		err = runParent(os.Args[2])
+	case len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-"):
+		// Any other command of pomona would run all tests again, whose clusters would do the same.
+		err = fmt.Errorf("the fake binary has no command %q", os.Args[1])
 	default:
 		if err = os.Setenv("GORACE", "atexit_sleep_ms=0"); err == nil {
 			os.Exit(m.Run())
@@ -103,4 +108,11 @@ func runParent(directory string) error {
 	fmt.Println("ready")
 	time.Sleep(time.Minute)
 	return cluster.Close()
+}
+
+func TestFakeBinaryRunsNoTestsForAnUnknownCommand(t *testing.T) {
+	output, err := exec.CommandContext(newTestContext(t), os.Args[0], "version", "--json").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), `no command "version"`) {
+		t.Errorf("error is %v with output %.200q, expected a refusal", err, output)
+	}
 }

@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +22,10 @@ const (
 	// keptSnapshotCount lets a restore start from the older snapshot if the newer one is damaged.
 	keptSnapshotCount = 2
 	keptModelCount    = 2
+	// pruneBatchCount segments of one writer are pruned in the time of one request, and it needs two to write one.
+	pruneBatchCount = 8
+	// prunedWriterCount bounds the writers whose segments are pruned at a time.
+	prunedWriterCount = 8
 	// clockTolerance exceeds the difference between two nodes' clocks.
 	clockTolerance = 5 * time.Minute
 )
@@ -26,7 +33,7 @@ const (
 // PruneLocation deletes from location what precedes its own two newest complete snapshots of each group, the pinned
 // versions that both have, and all but two other models of each study. So it never depends on another location. groupIDs are all groups of the ledger.
 //
-// It continues after damage, and then returns an error that matches [repository.ErrCorrupt].
+// It continues after a damaged object or an unreadable segment, and then returns its error.
 func (archive Archive) PruneLocation(ctx context.Context, location Location, groupIDs []uint32) error {
 	archive = archive.SelectLocation(location)
 	namesByGroup, err := archive.ListSnapshots(ctx)
@@ -101,30 +108,66 @@ func (archive Archive) pruneSegments(ctx context.Context, oldestIndexes map[uint
 	if err != nil {
 		return err
 	}
-	reader, isFinished := archive.newReader(archive.getSegments()), map[string]bool{}
-	var obsoleteNames []string
+	namesByWriter := map[string][]string{}
 	for _, name := range names[:max(0, len(names)-1)] {
-		timeUnixMs, writerID, _ := SegmentName(name).parse()
-		if isFinished[writerID] {
-			continue
-		}
+		_, writerID, _ := SegmentName(name).parse()
+		namesByWriter[writerID] = append(namesByWriter[writerID], name)
+	}
+	reader := archive.newReader(archive.getSegments())
+	// An error explains why a segment is kept.
+	checkSegment := func(name string) (isNeeded bool, err error) {
 		switch segment, err := reader.readSegment(ctx, name); {
 		case err == nil:
-			isFinished[writerID] = slices.ContainsFunc(segment.Runs, func(run Run) bool {
+			return slices.ContainsFunc(segment.Runs, func(run Run) bool {
 				return len(run.Entries) > 0 && run.GetLastIndex() > oldestIndexes[run.GroupID]
-			})
+			}), nil
 		case errors.Is(err, repository.ErrCorrupt):
-			if isFinished[writerID] = timeUnixMs+clockTolerance.Milliseconds() > oldestTimeUnixMs; isFinished[writerID] {
-				*damage = append(*damage, err)
-			}
-		case !errors.Is(err, fs.ErrNotExist):
-			return err
-		}
-		if !isFinished[writerID] {
-			obsoleteNames = append(obsoleteNames, name)
+			timeUnixMs, _, _ := SegmentName(name).parse()
+			return timeUnixMs+clockTolerance.Milliseconds() > oldestTimeUnixMs, err
+		default:
+			return !errors.Is(err, fs.ErrNotExist), err
 		}
 	}
-	return archive.deleteObjects(ctx, archive.getSegments(), obsoleteNames)
+	writerIDs := slices.Sorted(maps.Keys(namesByWriter))
+	errs := make([]error, len(writerIDs))
+	var writers errgroup.Group
+	writers.SetLimit(prunedWriterCount)
+	for index, writerID := range writerIDs {
+		writers.Go(func() error {
+			errs[index] = archive.deleteFirstSegments(ctx, namesByWriter[writerID], checkSegment)
+			return nil
+		})
+	}
+	_ = writers.Wait()
+	*damage = append(*damage, errs...)
+	return ctx.Err()
+}
+
+// deleteFirstSegments deletes the names before the first one that is needed, and returns that one's error. It deletes as it
+// goes, so that an interrupted call is not wasted. No binary search can replace the reads, because a needed segment of one group
+// can precede an obsolete one of another.
+func (archive Archive) deleteFirstSegments(ctx context.Context, names []string, checkSegment func(name string) (isNeeded bool, err error)) error {
+	var deletion errgroup.Group
+	var neededErr error
+	for batch := range slices.Chunk(names, pruneBatchCount) {
+		areNeeded, errs := make([]bool, len(batch)), make([]error, len(batch))
+		var reads sync.WaitGroup
+		for index, name := range batch {
+			reads.Go(func() { areNeeded[index], errs[index] = checkSegment(name) })
+		}
+		// The previous batch is deleted meanwhile.
+		if reads.Wait(); deletion.Wait() != nil {
+			break
+		}
+		neededIndex := slices.Index(areNeeded, true)
+		if neededIndex >= 0 {
+			batch, neededErr = batch[:neededIndex], errs[neededIndex]
+		}
+		if deletion.Go(func() error { return archive.deleteObjects(ctx, archive.getSegments(), batch) }); neededIndex >= 0 {
+			break
+		}
+	}
+	return cmp.Or(deletion.Wait(), neededErr)
 }
 
 // pruneModels keeps each study's newest complete versions, and the parts of a later one, which may be in progress.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/archive"
@@ -37,9 +38,11 @@ func (archiver *Archiver) runMaintenance(ctx context.Context) {
 		errs := make([]error, len(locations))
 		if isFullPass {
 			// Pruning comes first, so that the backfill copies nothing obsolete.
+			var pruning sync.WaitGroup
 			for index, location := range locations {
-				errs[index] = archiver.maintainLocation(ctx, location, working.Locations[index])
+				pruning.Go(func() { errs[index] = archiver.maintainLocation(ctx, location, working.Locations[index]) })
 			}
+			pruning.Wait()
 			passTime = time.Now()
 		}
 		for index, location := range locations {

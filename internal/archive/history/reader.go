@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/accesslog"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
@@ -39,6 +41,8 @@ type Reader struct {
 	onDamage  func(decisionGroup uint32, object *statev1.HistoryObject)
 	segments  *lru.Cache[string, *flight.Flight[*segment]]
 	indexes   *lru.Cache[string, *flight.Flight[*statev1.HistoryIndex]]
+	// fastestLocation is the name of the one that has last overtaken another, and is asked first.
+	fastestLocation atomic.Value
 }
 
 // NewReader returns a reader of the locations that openStore returns at each read. onDamage must not block. It receives
@@ -95,7 +99,14 @@ func (reader *Reader) CompleteResult(
 // readObject reads and decodes any intact copy. owner is the object itself, or the index of a part.
 func readObject[Value any](ctx context.Context, state *lookup, id objectID, owner *statev1.HistoryObject, decode func([]byte) (Value, error)) (Value, error) {
 	// A location may have begun to hang since the start of the query, and would then delay each of its objects.
-	intact, failures := state.openStore(state.store.DecisionGroup).readAnyCopy(ctx, id)
+	store := state.openStore(state.store.DecisionGroup)
+	if index := slices.IndexFunc(store.Locations, func(location archive.Location) bool { return location.Name == state.fastestLocation.Load() }); index > 0 {
+		store.Locations = slices.Concat(store.Locations[index:], store.Locations[:index])
+	}
+	intact, failures := store.readAnyCopy(ctx, id)
+	if intact.err == nil && len(failures) == 0 && intact.location.Name != store.Locations[0].Name {
+		state.fastestLocation.Store(intact.location.Name)
+	}
 	if slices.ContainsFunc(failures, repository.IsDamage) {
 		state.onDamage(state.store.DecisionGroup, owner)
 	}

@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,6 +41,8 @@ type Store struct {
 	Key           *repository.Key
 	DecisionGroup uint32
 	Locations     []archive.Location
+	// HedgeDelay, if positive, is how long a read waits for one location before it also asks the next.
+	HedgeDelay time.Duration
 }
 
 // objectID names an object, and verifies its content.
@@ -122,14 +125,28 @@ func (store Store) readCopies(ctx context.Context, id objectID) []objectCopy {
 	return store.runInEachLocation(func(location archive.Location) objectCopy { return store.readCopy(ctx, location, id) })
 }
 
-// readAnyCopy returns the first intact copy. failures are those of the locations before it, or of all.
+// readAnyCopy returns the first intact copy. failures are those that ended before it, or of all locations.
 func (store Store) readAnyCopy(ctx context.Context, id objectID) (intact objectCopy, failures []error) {
-	for _, location := range store.Locations {
-		read := store.readCopy(ctx, location, id)
-		if read.err == nil {
-			return read, failures
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reads := make(chan objectCopy, len(store.Locations))
+	for remaining := store.Locations; len(failures) < len(store.Locations); {
+		var hedge <-chan time.Time
+		if len(remaining) > 0 {
+			location := remaining[0]
+			go func() { reads <- store.readCopy(ctx, location, id) }()
+			if remaining = remaining[1:]; len(remaining) > 0 && store.HedgeDelay > 0 {
+				hedge = time.After(store.HedgeDelay)
+			}
 		}
-		failures = append(failures, read.err)
+		select {
+		case read := <-reads:
+			if read.err == nil {
+				return read, failures
+			}
+			failures = append(failures, read.err)
+		case <-hedge:
+		}
 	}
 	return objectCopy{err: errors.Join(append(failures, fmt.Errorf("no location has an intact copy of %s", id.name))...)}, failures
 }

@@ -58,6 +58,9 @@ type damagedObject struct {
 	object *statev1.HistoryObject
 }
 
+// hedgeDelay is what a slow location costs one read of the sealed history.
+const hedgeDelay = 200 * time.Millisecond
+
 func (archiver *Archiver) initializeHistory() {
 	state := &archiver.history
 	state.damaged, state.errorsByGroup = make(chan damagedObject, maxQueuedDamageCount), map[sharding.GroupID]*[taskCount]error{}
@@ -70,7 +73,7 @@ func (archiver *Archiver) initializeHistory() {
 		if key == nil {
 			return history.Store{}
 		}
-		return history.Store{Key: key, DecisionGroup: decisionGroup, Locations: archiver.listReadableLocations()}
+		return history.Store{Key: key, DecisionGroup: decisionGroup, Locations: archiver.listReadableLocations(), HedgeDelay: hedgeDelay}
 	}, func(decisionGroup uint32, object *statev1.HistoryObject) {
 		select {
 		case state.damaged <- damagedObject{sharding.MakeDecisionGroupID(decisionGroup), object}:

@@ -4,16 +4,23 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
 
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/pebbledisk"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -23,10 +30,11 @@ import (
 // runWithScratchSpace calls run with a function that loads key spaces into a temporary directory, so that a ledger's
 // history may be larger than memory. It deletes the directory afterwards.
 func runWithScratchSpace(ctx context.Context, run func(context.Context, replay.LoadFunc) error) error {
-	directory, err := os.MkdirTemp("", "pomona-restore-")
+	directory, lock, err := createScratchDirectory()
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	defer os.RemoveAll(directory)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -53,6 +61,31 @@ func runWithScratchSpace(ctx context.Context, run func(context.Context, replay.L
 		reportResult(cmp.Or(err, disk.Close()))
 	}()
 	return <-results
+}
+
+// createScratchDirectory returns a directory that is locked until the process ends. It first deletes the unlocked ones, which
+// killed commands of this user have left. An empty one may be about to be locked.
+func createScratchDirectory() (directory string, lock io.Closer, err error) {
+	const prefix = "pomona-scratch-"
+	entries, _ := os.ReadDir(os.TempDir())
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if !strings.HasPrefix(entry.Name(), prefix) || err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+			continue
+		}
+		path := filepath.Join(os.TempDir(), entry.Name())
+		if files, _ := os.ReadDir(path); len(files) > 0 {
+			earlier := flock.New(path, flock.SetFlag(os.O_RDONLY))
+			if isLocked, _ := earlier.TryLock(); isLocked {
+				_ = errors.Join(os.RemoveAll(path), earlier.Close())
+			}
+		}
+	}
+	if directory, err = os.MkdirTemp("", prefix); err != nil {
+		return "", nil, err
+	}
+	lock, err = config.LockDirectory(directory)
+	return directory, lock, err
 }
 
 // maxBufferedBytes bounds the writes that one store keeps in memory.

@@ -3,6 +3,9 @@ package backup
 import (
 	"context"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,6 +13,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
+	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -52,4 +56,22 @@ func TestScratchStoreMatchesAMemoryStore(t *testing.T) {
 		})
 		return nil
 	}))
+}
+
+func TestScratchDirectoryOfAKilledCommandIsDeleted(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	createDirectory := func() (string, io.Closer) {
+		directory, lock, err := createScratchDirectory()
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "table"), nil, 0o600))
+		t.Cleanup(func() { _ = lock.Close() })
+		return directory, lock
+	}
+	running, _ := createDirectory()
+	killed, lock := createDirectory()
+	testutil.RequireNoError(t, lock.Close())
+	createDirectory()
+	if config.IsMissingFile(running) || !config.IsMissingFile(killed) {
+		t.Errorf("%s is missing or %s exists, expected only the locked directory to remain", running, killed)
+	}
 }

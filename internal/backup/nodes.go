@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -14,22 +15,23 @@ import (
 // it lists that node, or has the replacement as a standby. The result then has the members of lostNodes instead.
 func selectRestoredNodes(settings *config.Ledger, lostNodes []*pomonav1.LedgerNode) (*config.Ledger, error) {
 	var members []config.LedgerNode
-	var listsRemovedNode, hasStandbyMember bool
+	var listsRemovedNode, hasStandbyMember, omitsMember bool
 	for _, lost := range lostNodes {
-		listed, isListed := settings.FindNode(lost.Id)
-		isListed = isListed && listed.Address == lost.Address
+		listed, hasID := settings.FindNode(lost.Id)
+		isListed := hasID && listed.Address == lost.Address
 		if lost.State == pomonav1.NodeState_NODE_STATE_ACTIVE || lost.State == pomonav1.NodeState_NODE_STATE_DRAINING {
-			members = append(members, config.LedgerNode{ID: lost.Id, Address: lost.Address, Zone: lost.Zone})
-			hasStandbyMember = hasStandbyMember || isListed && listed.IsStandby
+			members = append(members, config.LedgerNode{ID: lost.Id, Address: cmp.Or(listed.Address, lost.Address), Zone: lost.Zone})
+			hasStandbyMember, omitsMember = hasStandbyMember || isListed && listed.IsStandby, omitsMember || !hasID
 		} else if isListed && !listed.IsStandby {
 			listsRemovedNode = true
 		}
 	}
 	isOutdated := listsRemovedNode || hasStandbyMember && len(members) < len(lostNodes)
-	// An operator who has edited the list for new machines has also stated the nodes.
+	// An operator who has edited the list for new machines has also stated the nodes. One who has left every member, and a removed
+	// node at its address, has only overridden an address.
 	isEdited := slices.ContainsFunc(settings.ListInitialNodes(), func(listed config.LedgerNode) bool {
 		return !slices.ContainsFunc(lostNodes, func(lost *pomonav1.LedgerNode) bool {
-			return lost.Id == listed.ID && lost.Address == listed.Address
+			return lost.Id == listed.ID && (lost.Address == listed.Address || listsRemovedNode && !omitsMember)
 		})
 	})
 	if !isOutdated || isEdited {

@@ -28,6 +28,7 @@ func TestRestoredNodesFollowAReplacement(t *testing.T) {
 		{1, []config.LedgerNode{first, second}, ""},
 		{2, []config.LedgerNode{second}, "2"},
 		{1, []config.LedgerNode{first, {ID: 2, Address: "new"}}, "12"},
+		{2, []config.LedgerNode{first, {ID: 2, Address: "new"}, {ID: 3, Address: "c"}}, "23"},
 	} {
 		ids := ""
 		if settings, err := selectRestoredNodes(&config.Ledger{NodeID: testCase.nodeID, Nodes: testCase.nodes}, lostNodes); err == nil {

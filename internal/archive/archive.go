@@ -31,6 +31,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net/url"
 	"path"
 	"regexp"
 	"slices"
@@ -57,9 +58,12 @@ type Location struct {
 }
 
 // OpenLocations opens each of names with [objectstore.Open], which performs no I/O.
-func OpenLocations(names ...string) (locations []Location, err error) {
+func OpenLocations(names ...string) ([]Location, error) { return OpenLocationsWithProxy(nil, names...) }
+
+// OpenLocationsWithProxy opens each of names with [objectstore.OpenWithProxy].
+func OpenLocationsWithProxy(proxyURL *url.URL, names ...string) (locations []Location, err error) {
 	for _, name := range names {
-		store, err := objectstore.Open(name)
+		store, err := objectstore.OpenWithProxy(name, proxyURL)
 		if err != nil {
 			return nil, err
 		}

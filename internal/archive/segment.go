@@ -113,6 +113,9 @@ type SealedSegment struct {
 	object     []byte
 }
 
+// GetSize returns the stored bytes.
+func (segment SealedSegment) GetSize() int { return len(segment.object) }
+
 // SealSegment encodes and encrypts segment.
 func (archive Archive) SealSegment(name SegmentName, segment Segment) (SealedSegment, error) {
 	objectName := archive.getSegments().formatName(string(name))

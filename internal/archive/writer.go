@@ -18,6 +18,9 @@ const (
 	secondCopyTimeout = 200 * time.Millisecond
 	// stallTimeout is how long a location may leave a write unanswered before it counts as failed.
 	stallTimeout = 5 * time.Second
+	// minBytesPerSecond, 2 Mbit/s, gives a segment the time that is added to each timeout of its write. So the copies that
+	// overtake a large segment never take more of a link than that.
+	minBytesPerSecond = 250_000
 	// maxPendingCount bounds the unanswered writes, and so the memory and threads, of a location that hangs.
 	maxPendingCount = 4
 )
@@ -62,13 +65,22 @@ type Write struct {
 	hasSegment                  bool
 	startTime, firstSuccessTime time.Time
 	successCount                int
+	transferDuration            time.Duration
+}
+
+// AllowTransfer gives the write time for a segment of this size, and returns that time.
+func (write *Write) AllowTransfer(sizeBytes int) time.Duration {
+	write.transferDuration = time.Duration(sizeBytes) * time.Second / minBytesPerSecond
+	return write.transferDuration
 }
 
 // GetNextStartTime returns when the next write is due. isUrgent says that a call waits.
 func (writer *SegmentWriter) GetNextStartTime(isUrgent bool) time.Time {
 	isAwaited := func(write *Write) bool { return write.startTime.Equal(writer.lastStartTime) }
-	switch {
-	case slices.ContainsFunc(writer.undecided, isAwaited), !isUrgent && !writer.hasLastFailed:
+	switch position := slices.IndexFunc(writer.undecided, isAwaited); {
+	case position >= 0:
+		return writer.lastStartTime.Add(FlushInterval + writer.undecided[position].transferDuration)
+	case !isUrgent && !writer.hasLastFailed:
 		return writer.lastStartTime.Add(FlushInterval)
 	case writer.hasLastFailed:
 		return writer.lastStartTime.Add(retryInterval)
@@ -158,7 +170,7 @@ func (writer *SegmentWriter) GetFailure(now time.Time) error {
 // GetFailure returns nil if the location works.
 func (location *LocationState) GetFailure(now time.Time) error {
 	if location.err == nil && slices.ContainsFunc(location.pending, func(write *Write) bool {
-		return write.startTime.After(location.answeredTime) && now.Sub(write.startTime) >= stallTimeout
+		return write.startTime.After(location.answeredTime) && now.Sub(write.startTime) >= stallTimeout+write.transferDuration
 	}) {
 		return fmt.Errorf("archive location %s: a write has had no answer for more than %v", location.Name, stallTimeout)
 	}

@@ -112,3 +112,22 @@ func TestWaitingCallsShareOneWriteAndOvertakeAStuckOne(t *testing.T) {
 		t.Errorf("failure is %v, although the locations have answered a later write", err)
 	}
 }
+
+func TestLargeSegmentHasTimeForItsTransfer(t *testing.T) {
+	f := newWriterFixture(t)
+	write := f.startWrite(0)
+	transferDuration := write.AllowTransfer(4_000_000)
+	// This is its time at 10 Mbit/s, beside two other uploads of its size.
+	if linkDuration := 3 * 3200 * time.Millisecond; f.GetNextStartTime(true).Sub(f.now) < linkDuration || f.GetFailure(f.now.Add(linkDuration)) != nil {
+		t.Errorf("the write is overtaken at %v or has failed with %v, expected neither within %v",
+			f.GetNextStartTime(true).Sub(f.now), f.GetFailure(f.now.Add(linkDuration)), linkDuration)
+	}
+	if f.GetFailure(f.now.Add(stallTimeout+transferDuration)) == nil {
+		t.Error("no location has failed after the transfer's time")
+	}
+	f.FinishAttempt(write, f.first, nil, f.now)
+	f.checkCounted(secondCopyTimeout, 1)
+	if delay := f.GetNextStartTime(true).Sub(f.now); delay > 0 {
+		t.Errorf("the next write waits %v for the slower location", delay)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -33,7 +34,9 @@ type storeOpener struct {
 	startTimer func(time.Duration) <-chan time.Time
 }
 
-var defaultOpener = storeOpener{objectstore.Open, time.After}
+func newOpener(proxyURL *url.URL) storeOpener {
+	return storeOpener{func(name string) (objectstore.Store, error) { return objectstore.OpenWithProxy(name, proxyURL) }, time.After}
+}
 
 // checkedStore is a location as the commands of this package use it. They read once, and take what they do not find for
 // nonexistent. So it reports an absence only if two calls agree on it, and the location is still mounted between them.

@@ -103,7 +103,7 @@ func (snapshot Snapshot) copyHistory(ctx context.Context, configuration *config.
 		if !strings.Contains(name, "://") {
 			name = config.ResolvePath(filepath.Dir(configuration.Path), name)
 		}
-		store, err := defaultOpener.openStore(name)
+		store, err := newOpener(configuration.ProxyURL).openStore(name)
 		if openErr = errors.Join(openErr, err); err == nil {
 			sources = append(sources, archive.Location{Name: name, Store: store})
 		}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"net/url"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
@@ -19,9 +20,9 @@ type Selection struct {
 }
 
 // SelectLocation returns the first of names that has the ledger's newest record, or else the first that can be opened. A
-// location that was removed as lost has only older records, which need not lead to its successor.
-func SelectLocation(ctx context.Context, names []string, key *repository.Key) (Selection, error) {
-	return defaultOpener.selectLocation(ctx, names, key)
+// location that was removed as lost has only older records, which need not lead to its successor. proxyURL may be nil.
+func SelectLocation(ctx context.Context, names []string, key *repository.Key, proxyURL *url.URL) (Selection, error) {
+	return newOpener(proxyURL).selectLocation(ctx, names, key)
 }
 
 func (opener storeOpener) selectLocation(ctx context.Context, names []string, key *repository.Key) (selected Selection, err error) {

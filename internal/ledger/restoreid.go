@@ -64,7 +64,7 @@ func pinRestoreID(configuration *config.Config) error {
 // It also returns the error of each location that it cannot read.
 func FindNewestRecord(ctx context.Context, configuration *config.Config) (newest *statev1.ArchiveRecord, err error) {
 	key, keyErr := archiver.LoadKey(configuration)
-	locations, err := archive.OpenLocations(ListArchiveLocations(configuration)...)
+	locations, err := archive.OpenLocationsWithProxy(configuration.ProxyURL, ListArchiveLocations(configuration)...)
 	if err := errors.Join(keyErr, err); err != nil || key == nil {
 		return nil, err
 	}

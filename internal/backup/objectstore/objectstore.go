@@ -4,6 +4,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"net/url"
 	"regexp"
 	"strings"
 )
@@ -25,9 +26,12 @@ type Store interface {
 const MaxObjectBytes = 256 << 20
 
 // Open returns the store at location, which is a directory or s3://BUCKET/PREFIX. It performs no I/O.
-func Open(location string) (Store, error) {
+func Open(location string) (Store, error) { return OpenWithProxy(location, nil) }
+
+// OpenWithProxy is [Open] with an HTTP proxy for a bucket. If proxyURL is nil, the environment's proxy applies.
+func OpenWithProxy(location string, proxyURL *url.URL) (Store, error) {
 	if bucketAndPrefix, isS3 := strings.CutPrefix(location, "s3://"); isS3 {
-		return openBucket(bucketAndPrefix, defaultStallTimeout)
+		return openBucket(bucketAndPrefix, defaultStallTimeout, proxyURL)
 	}
 	if location == "" || strings.Contains(location, "://") {
 		// The message omits location, because a URL may contain a password.

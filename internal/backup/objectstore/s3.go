@@ -63,7 +63,7 @@ type bucketStore struct {
 }
 
 // openBucket has no default endpoint or source of credentials, so it contacts only the service that the operator names.
-func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, error) {
+func openBucket(bucketAndPrefix string, stallTimeout time.Duration, proxyURL *url.URL) (Store, error) {
 	for _, name := range []string{"AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"} {
 		if os.Getenv(name) == "" {
 			return nil, fmt.Errorf("environment variable %s is not set, and an s3:// location requires it", name)
@@ -76,6 +76,9 @@ func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, erro
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
+	}
+	if proxyURL != nil {
+		transport.Proxy = http.ProxyURL(proxyURL)
 	}
 	dial := transport.DialContext
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

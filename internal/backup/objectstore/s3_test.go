@@ -40,7 +40,7 @@ func TestIncompleteResponsesAreRetried(t *testing.T) {
 	} {
 		t.Setenv(name, value)
 	}
-	store := testutil.Must(openBucket("backups", 500*time.Millisecond))
+	store := testutil.Must(openBucket("backups", 500*time.Millisecond, nil))
 	if data, err := store.GetObject(t.Context(), "chunks/1"); err != nil || string(data) != listing {
 		t.Errorf("the object is %q with error %v, expected %q", data, err, listing)
 	}
@@ -119,5 +119,26 @@ func TestOnlyTheServersOwnResponsesCount(t *testing.T) {
 	transport.responses = []scriptedResponse{noSuchKey, listing, noSuchKey, listing}
 	if listedErr, absentErr := store.DeleteObject(ctx, "chunks/1"), store.DeleteObject(ctx, "chunks/2"); listedErr == nil || absentErr != nil {
 		t.Errorf("the deletions have the errors %v and %v, expected one only for the listed object", listedErr, absentErr)
+	}
+}
+
+func TestRequestsPassTheProxy(t *testing.T) {
+	var directCount, proxiedCount atomic.Int64
+	startServer := func(count *atomic.Int64) string {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			count.Add(1)
+			writer.WriteHeader(http.StatusNoContent)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL": startServer(&directCount), "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_REGION": "test",
+	} {
+		t.Setenv(name, value)
+	}
+	store := testutil.Must(OpenWithProxy("s3://backups", testutil.Must(url.Parse(startServer(&proxiedCount)))))
+	if err := store.DeleteObject(t.Context(), "chunks/1"); err != nil || directCount.Load() > 0 || proxiedCount.Load() == 0 {
+		t.Errorf("%d requests were direct and %d proxied, with error %v; expected only proxied ones", directCount.Load(), proxiedCount.Load(), err)
 	}
 }

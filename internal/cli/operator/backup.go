@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -38,8 +39,12 @@ func (app *application) bindRepository(
 	command.Flags().StringVar(&keyPath, "key", "", "`FILE` that 'pomona backup keygen' wrote (default from a ledger node's configuration)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		locations := []string{location}
+		var proxyURL *url.URL
+		loaded, err := config.Load(app.ConfigPath)
+		if err == nil {
+			proxyURL = loaded.ProxyURL
+		}
 		if location == "" || keyPath == "" {
-			loaded, err := config.Load(app.ConfigPath)
 			if err != nil && !errors.Is(err, config.ErrNoPath) {
 				return err
 			} else if err != nil || len(ledger.ListArchiveLocations(loaded)) == 0 {
@@ -53,7 +58,7 @@ func (app *application) bindRepository(
 		if err != nil {
 			return fmt.Errorf("--key: %w", err)
 		}
-		selected, err := backup.SelectLocation(command.Context(), locations, key)
+		selected, err := backup.SelectLocation(command.Context(), locations, key, proxyURL)
 		if err != nil {
 			return common.NewUsageError("--repository: %w", err)
 		}

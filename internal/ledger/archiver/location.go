@@ -29,6 +29,7 @@ type location struct {
 	// openErr is set instead of Store if this node cannot use the name.
 	openErr       error
 	hasCheckedKey atomic.Bool
+	calls         archive.CallTracker
 
 	// Archiver.mutex guards the fields below.
 	state archive.LocationState
@@ -57,7 +58,7 @@ func (archiver *Archiver) isConfigured(name string) bool {
 
 // openLocation performs no I/O.
 func (archiver *Archiver) openLocation(listed *pomonav1.ArchiveLocation) *location {
-	store, err := objectstore.Open(archiver.resolveName(listed.Name))
+	store, err := objectstore.OpenWithProxy(archiver.resolveName(listed.Name), archiver.configuration.ProxyURL)
 	if err != nil {
 		err = fmt.Errorf("archive location %s: %w", listed.Name, err)
 	}

@@ -20,7 +20,7 @@ const (
 	maxSegmentBytes = 16 << 20
 	// markInterval separates two marks of a group. It is below the flush interval, so that a periodic write is never too early.
 	markInterval = archive.FlushInterval * 9 / 10
-	// writeTimeout bounds one attempt at a location that its context can cancel.
+	// writeTimeout bounds one call of an attempt, beside the time for its transfer.
 	writeTimeout = 30 * time.Second
 	// stopTimeout bounds the wait for attempts when the node stops.
 	stopTimeout = time.Second
@@ -198,6 +198,10 @@ func (loop *segmentLoop) startWrite(ctx context.Context, settings *pomonav1.Arch
 	defer loop.mutex.Unlock()
 	write := loop.writer.StartWrite(sealed != nil, time.Now())
 	loop.runsByWrite[write] = runs
+	timeout := writeTimeout
+	if sealed != nil {
+		timeout += write.AllowTransfer(sealed.GetSize())
+	}
 	for _, location := range loop.locations {
 		if !write.HasTarget(&location.state) {
 			continue
@@ -207,7 +211,7 @@ func (loop *segmentLoop) startWrite(ctx context.Context, settings *pomonav1.Arch
 		loop.attempts.Go(func() {
 			err := sealErr
 			if err == nil {
-				err = loop.attemptWrite(ctx, location, sealed, needsCheck)
+				err = loop.attemptWrite(ctx, location, sealed, needsCheck, timeout)
 			}
 			loop.mutex.Lock()
 			loop.writer.FinishAttempt(write, &location.state, err, time.Now())
@@ -217,15 +221,18 @@ func (loop *segmentLoop) startWrite(ctx context.Context, settings *pomonav1.Arch
 	}
 }
 
-func (archiver *Archiver) attemptWrite(ctx context.Context, location *location, sealed *archive.SealedSegment, needsCheck bool) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
+// attemptWrite checks the location in a call of its own, so that a probe that never returns holds no segment.
+func (archiver *Archiver) attemptWrite(ctx context.Context, location *location, sealed *archive.SealedSegment, needsCheck bool, timeout time.Duration) error {
 	if needsCheck || archiver.checkAlias(location) != nil {
-		if err := archiver.checkLocation(ctx, location, location.Location); err != nil || sealed == nil {
+		if err := location.calls.RunCall(ctx, location.Name, writeTimeout, func(ctx context.Context) error {
+			return archiver.checkLocation(ctx, location, location.Location)
+		}); err != nil || sealed == nil {
 			return err
 		}
 	}
-	return archiver.stopIfFenced(location.WriteSegment(ctx, archiver.epoch.Epoch, location.id, *sealed))
+	return location.calls.RunCall(ctx, location.Name, timeout, func(ctx context.Context) error {
+		return archiver.stopIfFenced(location.WriteSegment(ctx, archiver.epoch.Epoch, location.id, *sealed))
+	})
 }
 
 // pendingRun is a run whose entries have not been read.

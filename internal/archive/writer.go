@@ -177,6 +177,9 @@ func (location *LocationState) GetFailure(now time.Time) error {
 	return location.err
 }
 
+// IsDegraded reports whether the location's latest write has failed, or was late for the second copy.
+func (location *LocationState) IsDegraded() bool { return location.isDegraded }
+
 // HasFailed reports whether the newest write that has ended was a failure.
 func (location *LocationState) HasFailed() bool { return location.err != nil }
 

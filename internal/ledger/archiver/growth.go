@@ -8,6 +8,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 // No added decision group owns a name before a restore would find it and know of the delegation:
@@ -47,6 +48,16 @@ func (archiver *Archiver) listGroupIDs() (groupIDs []uint32) {
 		groupIDs = append(groupIDs, uint32(id))
 	}
 	return groupIDs
+}
+
+// CheckGrowth fails unless every location works now. Otherwise [Archiver.RecordAddedGroups] would wait for its repair.
+func (archiver *Archiver) CheckGrowth(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, maxWaitDuration)
+	defer cancel()
+	if err := archiver.stopIfFenced(archiver.newProtocol().ProbeLocations(ctx, archiver.getSettings())); err != nil {
+		return apierror.New(apierror.Conflict, "adding groups needs every location of the archive, so repair or remove this one: %v", flattenError(err))
+	}
+	return nil
 }
 
 // RecordAddedGroups makes a restore look for addedCount groups beside those of the configuration. It can be repeated.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -109,6 +110,41 @@ func (archiver *Archiver) writePinnedVersions(ctx context.Context, group *group,
 	if len(locations) == 0 {
 		return errNoLocation
 	}
+	// As for a segment, nobody waits for a degraded location while another one succeeds.
+	if timely, timelyPart, degraded := archiver.splitDegradedLocations(locations, working); len(timely) > 0 && len(degraded) > 0 {
+		if err := archiver.storePinnedVersions(ctx, group, study, versions, timely, timelyPart); err == nil {
+			archiver.mutex.Lock()
+			defer archiver.mutex.Unlock()
+			for _, location := range degraded {
+				location.state.RecordMiss(time.Now())
+			}
+			return nil
+		}
+	}
+	return archiver.storePinnedVersions(ctx, group, study, versions, locations, working)
+}
+
+// splitDegradedLocations divides a result of listWorkingLocations.
+func (archiver *Archiver) splitDegradedLocations(
+	locations []*location, working archive.Archive,
+) (timely []*location, timelyPart archive.Archive, degraded []*location) {
+	archiver.mutex.Lock()
+	defer archiver.mutex.Unlock()
+	timelyPart = archiver.epoch
+	for index, location := range locations {
+		if location.state.IsDegraded() {
+			degraded = append(degraded, location)
+		} else {
+			timely, timelyPart.Locations = append(timely, location), append(timelyPart.Locations, working.Locations[index])
+		}
+	}
+	return timely, timelyPart, degraded
+}
+
+// storePinnedVersions writes those of versions that working lacks. The caller holds the group's writeSlot.
+func (archiver *Archiver) storePinnedVersions(
+	ctx context.Context, group *group, study string, versions []uint64, locations []*location, working archive.Archive,
+) error {
 	stored, err := working.ReadPinnedModels(ctx, uint32(group.id))
 	if errors.Is(err, fs.ErrNotExist) {
 		return errNoSnapshot
@@ -119,9 +155,12 @@ func (archiver *Archiver) writePinnedVersions(ctx context.Context, group *group,
 	if err := archiver.checkLocations(ctx, locations, working); err != nil {
 		return err
 	}
-	pinned.stored = stored
+	group.pinned.stored = stored
 	var failure error
-	for _, version := range slices.DeleteFunc(versions, isStored) {
+	for _, version := range versions {
+		if stored.HasVersion(study, version) {
+			continue
+		}
 		// An unpin may delete the version meanwhile.
 		if _, err := archiver.writeModel(ctx, group.id, locations, working, study, &version); err != nil && !isModelDeleted(err) {
 			failure = fmt.Errorf("version %d of study %q: %w", version, study, err)

@@ -51,6 +51,8 @@ func (manager *Manager) AddDecisionGroups(
 	command := &statev1.AddDecisionGroups{BaseVersion: current.Version, Groups: placement.PlaceAddedGroups(current, groupCount)}
 	if err := manager.checkServers(ctx, command.Groups); err != nil {
 		return nil, err
+	} else if err := manager.Archiver.CheckGrowth(ctx); err != nil {
+		return nil, err
 	}
 	updated, err := manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_AddDecisionGroups{AddDecisionGroups: command}})
 	if apierror.GetReason(err) == apierror.Stale {

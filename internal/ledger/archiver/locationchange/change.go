@@ -144,8 +144,8 @@ func (protocol Protocol) deleteMarkers(ctx context.Context, added []*pomonav1.Ar
 	}
 }
 
-// probeLocations fails unless every location of settings accepts a write. It deletes what it has written.
-func (protocol Protocol) probeLocations(ctx context.Context, settings *pomonav1.ArchiveSettings) error {
+// ProbeLocations fails unless every location of settings accepts a write. It deletes what it has written.
+func (protocol Protocol) ProbeLocations(ctx context.Context, settings *pomonav1.ArchiveSettings) error {
 	if err := protocol.checkLocations(ctx, settings.Locations...); err != nil {
 		return err
 	}

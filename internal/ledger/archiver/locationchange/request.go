@@ -32,7 +32,7 @@ func (protocol Protocol) RequestAddedGroups(ctx context.Context, addedCount uint
 			return nil, nil
 		}
 		// The caller retries for as long as a location fails, and each cancelled change would leave two records.
-		return &pomonav1.ArchiveChange{AddedGroupCount: addedCount}, protocol.probeLocations(ctx, settings)
+		return &pomonav1.ArchiveChange{AddedGroupCount: addedCount}, protocol.ProbeLocations(ctx, settings)
 	})
 }
 

@@ -78,6 +78,29 @@ func TestInterruptedRemovalContinuesItsReadOfTheHistory(t *testing.T) {
 	}
 }
 
+func TestMountThatDisappearsAndReturnsDuringARemovalLosesNoHistory(t *testing.T) {
+	t.Parallel()
+	initial := newTestLedger(t, "a", "b")
+	initial.fillLocation("a", 1)
+	for _, name := range initial.listNames() {
+		ledger := initial.cloneLedger(t)
+		store := ledger.stores[name]
+		mounted := store.objects
+		store.beforeGet = func(objectName string) {
+			if strings.Contains(objectName, ".segment.000000000003.") {
+				store.objects = map[string][]byte{}
+			} else if strings.Contains(objectName, ".segment.000000000008.") {
+				store.objects = mounted
+			}
+		}
+		err := ledger.RequestChange(t.Context(), &pomonav1.UpdateArchiveRequest{RemovedLocation: "a"})
+		store.objects, store.beforeGet = mounted, nil
+		ledger.runLeaderSteps(t.Context())
+		ledger.checkSettled("b")
+		testutil.RequireErrorText(t, err, "archive location "+name+": it has no marker")
+	}
+}
+
 func TestEveryLocationIsReplacedAsLostAndOneReturns(t *testing.T) {
 	t.Parallel()
 	ledger := newTestLedger(t, "a", "b")

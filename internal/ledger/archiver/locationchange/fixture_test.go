@@ -43,8 +43,8 @@ var (
 type memoryStore struct {
 	mutex   sync.Mutex
 	objects map[string][]byte
-	// beforeDelete may be nil.
-	beforeDelete func(name string)
+	// Either may be nil.
+	beforeGet, beforeDelete func(name string)
 }
 
 func (store *memoryStore) PutObject(_ context.Context, name string, data []byte) error {
@@ -55,6 +55,9 @@ func (store *memoryStore) PutObject(_ context.Context, name string, data []byte)
 }
 
 func (store *memoryStore) GetObject(_ context.Context, name string) ([]byte, error) {
+	if store.beforeGet != nil {
+		store.beforeGet(name)
+	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if data, found := store.objects[name]; found {

@@ -118,10 +118,15 @@ func (state *removal) copyObjects(ctx context.Context, readsAll bool) error {
 		store := history.Store{Key: state.targets.Key, DecisionGroup: uint32(index), Locations: state.targets.Locations}
 		check := history.Check{Sources: state.source.Locations, ReadsAll: readsAll, Repairs: true}
 		if readsAll {
-			check.StartPosition, check.ReportProgress = positions[index], func(position uint64) error {
-				positions[index] = position
-				return state.saveProgress(ctx, positions)
+			check.StartPosition = positions[index]
+		}
+		// A mount can return before the copy ends, and no later pass reads below an index that was copied.
+		check.ReportProgress = func(position uint64) error {
+			if err := state.checkMounts(ctx); err != nil || !readsAll {
+				return err
 			}
+			positions[index] = position
+			return state.saveProgress(ctx, positions)
 		}
 		// What no location has cannot be saved by keeping this one.
 		if err := store.CheckTree(ctx, roots, check); err != nil && !errors.Is(err, history.ErrLost) {
@@ -137,8 +142,6 @@ func (state *removal) copyObjects(ctx context.Context, readsAll bool) error {
 func (state *removal) saveProgress(ctx context.Context, positions []uint64) error {
 	if time.Since(state.saveTime) < max(state.MinProgressInterval, state.saveTime.Sub(state.startTime)/progressIntervalDivisor) {
 		return nil
-	} else if err := state.checkMounts(ctx); err != nil {
-		return err
 	}
 	state.saveTime = time.Now()
 	_, err := state.UpdateSettings(ctx, func(next *pomonav1.ArchiveSettings) {

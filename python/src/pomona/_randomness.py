@@ -19,9 +19,9 @@ import numpy as np
 import torch
 
 
-def derive_round_key(program_seed: int, study_name: str, round_number: int, attempt: int) -> bytes:
+def derive_round_key(program_seed: int, round_number: int, attempt: int) -> bytes:
     """The key depends on no earlier round, so a restarted program continues with new streams."""
-    return hashlib.blake2b(f"{program_seed} {round_number} {attempt} {study_name}".encode(), digest_size=16).digest()
+    return hashlib.blake2b(f"{program_seed} {round_number} {attempt}".encode(), digest_size=16).digest()
 
 
 def derive_seed(key: bytes, stream_id: int) -> int:

@@ -102,7 +102,7 @@ class Session:
         return indexes[np.searchsorted(grouping.ledger_indexes, current._ledger_indexes)]
 
     def _run_round(self, engine: Engine, current: Round) -> None:
-        key = derive_round_key(self._seed, self._study.name, current.number, current.attempt)
+        key = derive_round_key(self._seed, current.number, current.attempt)
         causes = Counter[str]()
         participants = Participants(self._find_patient_indexes(current), current._ledger_indexes, current._is_sampled)
         for report in engine.run_round(current.weights, participants, key, current.is_evaluation, current._deadline):

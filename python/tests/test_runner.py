@@ -367,7 +367,7 @@ def test_agent_of_third_version_takes_no_study_with_a_bundle(consortium: Consort
     approval = "agent", "approve", "new-format", "--hash", consortium.review_study("new-format")["hash"], *config
     refusal = subprocess.run([old_binary, *approval], capture_output=True, text=True)
     assert refusal.returncode == 1
-    assert "format_version is 2" in refusal.stderr
+    assert "format_version is 3" in refusal.stderr
     # An approval that this release's command has written does not help either.
     run_pomona("agent", "table", "register", "visits", directory.parent / "visits-0.csv", "--number", "x,y", *config)
     run_pomona(*approval)
@@ -378,7 +378,7 @@ def test_agent_of_third_version_takes_no_study_with_a_bundle(consortium: Consort
                 connection.connect(str(directory / "agent.sock"))
                 header = json.dumps({"operation": "open", "protocol_version": 1, "study": "new-format"}).encode()
                 connection.sendall(len(header).to_bytes(4, "little") + bytes(4) + header)
-                assert b"format_version is 2" in connection.recv(4096)
+                assert b"format_version is 3" in connection.recv(4096)
         finally:
             agent.terminate()
     consortium.stop_studies("new-format")

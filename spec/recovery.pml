@@ -79,8 +79,12 @@ hidden byte peer, best, highest_term, required;
 #define IS_RUNNING(voter) (!HAS(recovering | excused, voter))
 #define IS_CHANGE_COMMITTED(entry) HAS(committed, change_entry[entry])
 
-/* An absence has no effect while another voter is excused. */
+/* An absence has no effect while excuses leave the present voters no majority. */
+#ifdef DEFECT_EXCUSE_ALWAYS_SUSPENDS
 #define IS_SUSPENDED(set) ((excused & ~(set)) != 0)
+#else
+#define IS_SUSPENDED(set) (SIZE(ALL & ~(set) & ~excused) < MAJORITY)
+#endif
 #define EFFECTIVE(set) (IS_SUSPENDED(set) -> 0 : (set))
 
 /* The voters that a node with this log counts in no quorum. */
@@ -262,6 +266,8 @@ inline recover_replica() {
   /* What a restart of all nodes, of which one never returns, would need. */
   required = (SIZE(argument) == VOTER_COUNT - 1 -> 0 : required);
 #endif
+  /* Under a committed absence, the present voters that are not excused suffice if they are a majority. */
+  assert(required == 0 || !IS_CHANGE_COMMITTED(best) || argument != (ALL & ~absent[best] & ~excused) || SIZE(argument) < MAJORITY);
   if
   :: HAS(recovering, node) && HAS(argument, node) && (argument & excused) == 0 &&
       (required == 0 && SIZE((argument | OMITTED(best)) & ~excused) >= MAJORITY || MATCHES_BOOT_RECORD && SIZE(argument) >= MAJORITY) ->

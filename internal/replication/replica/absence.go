@@ -52,23 +52,41 @@ type pendingAbsence struct {
 	position  wire.Position
 }
 
-// listAbsentVoters returns the absent voters of membership, or none while another voter is excused. Every voter then
-// counts and is awaited, so that the absent ones can take the place of an excused one.
-func (replica *Replica) listAbsentVoters(membership wire.Membership) []uint64 {
+// listAbsentVoters returns the absent voters of membership, or none while excuses leave the present ones no majority. Every
+// voter then counts and is awaited, so that the absent ones can take the place of an excused one.
+//
+// Raft may still use the voters of applied, an earlier membership, or those from before a removal. Each needs its majority.
+func (replica *Replica) listAbsentVoters(membership, applied wire.Membership) []uint64 {
+	if len(membership.Absent) == 0 || !replica.hasExcusedPresentVoter(membership) {
+		return membership.Absent
+	}
+	isUncounted := func(nodeID uint64) bool {
+		return slices.Contains(membership.Absent, nodeID) || replica.environment.IsExcused(nodeID)
+	}
+	for _, voterIDs := range [][]uint64{membership.Voters, listPossibleVoters(membership), applied.Voters} {
+		if len(slices.DeleteFunc(slices.Clone(voterIDs), isUncounted)) <= len(voterIDs)/2 {
+			return nil
+		}
+	}
+	return membership.Absent
+}
+
+// listPossibleVoters returns the voters of membership, with the one whose removal is unfinished.
+func listPossibleVoters(membership wire.Membership) []uint64 {
+	return excludeNodeID(mergeNodeIDs(membership.Voters, []uint64{membership.RemovedVoter}), 0)
+}
+
+func (replica *Replica) hasExcusedPresentVoter(membership wire.Membership) bool {
 	isExcusedAndPresent := func(nodeID uint64) bool {
 		return !slices.Contains(membership.Absent, nodeID) && replica.environment.IsExcused(nodeID)
 	}
-	if len(membership.Absent) == 0 || slices.ContainsFunc(membership.Voters, isExcusedAndPresent) ||
-		membership.RemovedVoter != 0 && isExcusedAndPresent(membership.RemovedVoter) {
-		return nil
-	}
-	return membership.Absent
+	return slices.ContainsFunc(membership.Voters, isExcusedAndPresent) || membership.RemovedVoter != 0 && isExcusedAndPresent(membership.RemovedVoter)
 }
 
 // isAbsent reports whether this replica must count nodeID, which may be its own, in no quorum.
 func (replica *Replica) isAbsent(nodeID uint64) bool {
 	for _, membership := range replica.log.memberships[replica.log.countMemberships(replica.applied.Index)-1:] {
-		if slices.Contains(replica.listAbsentVoters(membership), nodeID) {
+		if slices.Contains(membership.Absent, nodeID) && slices.Contains(replica.listAbsentVoters(membership, replica.getAppliedMembership()), nodeID) {
 			return true
 		}
 	}

@@ -210,3 +210,32 @@ func TestRecoveryOmitsOnlyAVoterThatNoMembershipCounts(t *testing.T) {
 		}
 	}
 }
+
+// Node 5 is absent, node 4 is excused, and nodes 2 and 3 answer.
+func TestExcuseSuspendsAnAbsenceOnlyIfSomeMembershipNeedsTheVoter(t *testing.T) {
+	fiveVoters := wire.Membership{Index: 5, Voters: []uint64{1, 2, 3, 4, 5}, Absent: []uint64{5}}
+	for name, testCase := range map[string]struct {
+		membership     wire.Membership
+		clusterVersion uint32
+		isRecovered    bool
+	}{
+		"three present voters remain":      {fiveVoters, clusterversion.Fifth, true},
+		"a node of version 4 may count it": {fiveVoters, clusterversion.Fourth, false},
+		"two of four before a removal":     {wire.Membership{Index: 5, Voters: []uint64{1, 2, 5}, RemovedVoter: 4, Absent: []uint64{5}}, clusterversion.Fifth, false},
+	} {
+		group := newScriptedGroup(t)
+		group.excusedIDs, group.clusterVersion = []uint64{4}, testCase.clusterVersion
+		group.runTicks(5*ticksPerSecond, func() {
+			for _, nodeID := range []uint64{2, 3} {
+				if group.recovery != nil {
+					group.respond(func(response *wire.RecoveryResponse) {
+						response.Committed, response.Latest = testCase.membership, testCase.membership
+					}, nodeID)
+				}
+			}
+		})
+		if group.HasRecovered() != testCase.isRecovered {
+			t.Errorf("%s: status is %+v, expected HasRecovered to be %t", name, group.GetStatus(), testCase.isRecovered)
+		}
+	}
+}

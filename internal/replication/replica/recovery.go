@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
@@ -97,7 +98,9 @@ func (replica *Replica) listOmittedPeers() []uint64 {
 		return nodeID == replica.nodeID || replica.environment.IsExcused(nodeID) || !replica.isSilentInRecovery(nodeID) ||
 			slices.ContainsFunc(replica.recovery.listMemberships(), func(membership wire.Membership) bool {
 				canLead := membership.HasVoter(nodeID) || membership.RemovedVoter == nodeID
-				return canLead && !slices.Contains(replica.listAbsentVoters(membership), nodeID)
+				// A node of version 4 counts the absent voters after any excuse.
+				isCountedByVersion4 := replica.environment.GetClusterVersion() < clusterversion.Fifth && replica.hasExcusedPresentVoter(membership)
+				return canLead && (isCountedByVersion4 || !slices.Contains(replica.listAbsentVoters(membership, replica.recovery.committed), nodeID))
 			})
 	})
 }

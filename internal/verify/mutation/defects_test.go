@@ -213,7 +213,12 @@ var defects = []defect{
 		"replica.recovery.committed.Absent", "replica.recovery.latest.Absent",
 		"slices.ContainsFunc(replica.recovery.listMemberships(),", "slices.ContainsFunc([]wire.Membership{replica.recovery.latest},",
 	}, outageChecks},
-	{"absent_voter_omitted_despite_excuse", recoveryPath, []string{"replica.listAbsentVoters(membership)", "membership.Absent"}, scriptedChecks},
+	{"absent_voter_omitted_despite_excuse", recoveryPath, []string{
+		"replica.listAbsentVoters(membership, replica.recovery.committed)", "membership.Absent",
+	}, scriptedChecks},
+	{"absent_voter_omitted_beside_version_4", recoveryPath, []string{"< clusterversion.Fifth", "< clusterversion.Fourth"}, scriptedChecks},
+	{"absent_voter_awaited_after_any_excuse", absencePath, []string{"<= len(voterIDs)/2 {", "<= len(voterIDs) {"}, outageChecks},
+	{"absent_voter_barred_during_removal", absencePath, []string{", listPossibleVoters(membership), applied.Voters}", "}"}, scriptedChecks},
 	{"absent_voter_never_replaces_excused_one", absencePath, []string{"&& replica.environment.IsExcused(nodeID)\n", "&& false\n"}, outageChecks},
 	{"absent_voter_is_witness", "replication/replica/witness.go", []string{".ListPresentVoters()", ".Voters"}, scriptedChecks},
 	{"absent_voter_recorded_at_version_3", absencePath, []string{">= clusterversion.Fourth", ">= clusterversion.Third"}, outageChecks},

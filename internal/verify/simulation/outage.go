@@ -20,7 +20,7 @@ type outageState struct {
 	isSilent bool
 	// rebootProbability is the chance that a crash loses the boot records.
 	rebootProbability float64
-	// upgradeTime is when the cluster version rises from 3 to 4.
+	// upgradeTime is when the cluster version rises from 3 to the current one.
 	upgradeTime time.Duration
 }
 
@@ -85,7 +85,7 @@ func (simulated *simulatedReplica) GetClusterVersion() uint32 {
 	if simulation := simulated.node.simulation; simulation.now < simulation.outages.upgradeTime {
 		return clusterversion.Third
 	}
-	return clusterversion.Fourth
+	return clusterversion.Current
 }
 
 // observeMessage records the replica's promises, and checks that a node of version 3 could decode message.

@@ -219,6 +219,20 @@ func TestReplicationResumesAfterACrashWhileDisksAreStalled(t *testing.T) {
 	}, "stall/resumed recovery/all_voters")
 }
 
+// One of five voters is absent, and the others crash. One of those is excused, and one may have lost its disk.
+func TestReplicationEndsAStallBesideAnAbsenceWithOneExcuse(t *testing.T) {
+	checkSeeds(t, func(seed uint64) simulation.Config {
+		config := makeConfig(seed)
+		// LostDiskCount includes the destroyed node.
+		stall := simulation.Stall{
+			VoterCount: 5, DownCount: 1, RestartCount: 4, Delay: 5 * time.Second, DestroysNode: true, LostDiskCount: 2 * int(seed%2), MustResume: true,
+		}
+		config.Stall, config.FaultDuration = &stall, stall.GetDuration()
+		config.Workload = &keyValueWorkload{probeTime: stall.GetResumeDeadline() - time.Second}
+		return config
+	}, "stall/resumed fault/old_disk fault/empty_disk recovery/present_voters")
+}
+
 func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeConfig, replicationCounters+`
 		aborted/superseded_false aborted/superseded_true admit/partial

@@ -24,6 +24,8 @@ type Stall struct {
 	LostDiskCount int
 	// StalledDiskCount of the nodes that stay up complete no sync from before the first event. They still answer messages.
 	StalledDiskCount int
+	// DestroysNode makes the first of the restarted nodes never return. The operator excuses it when the others start, and replaces it after the faults.
+	DestroysNode bool
 	// IsSilent makes the nodes that are down refuse no connection.
 	IsSilent                          bool
 	IsClean, IsReboot, HasBootRecords bool
@@ -55,6 +57,11 @@ func (simulation *Simulation) startStall() {
 	for _, nodeID := range nodeIDs[len(nodeIDs)-stall.StalledDiskCount:] {
 		simulation.Schedule(stallStart/2, func() { simulation.getNode(nodeID).stallDisk(simulation.config.FaultDuration - simulation.now) })
 	}
+	if stall.DestroysNode {
+		for _, group := range simulation.groups {
+			simulation.Schedule(simulation.config.FaultDuration, group.startOperator)
+		}
+	}
 	simulation.Schedule(stallStart, func() {
 		for _, nodeID := range downIDs {
 			simulation.getNode(nodeID).crash(simulation.config.FaultDuration)
@@ -62,7 +69,9 @@ func (simulation *Simulation) startStall() {
 	})
 	simulation.Schedule(stallStart+stall.Delay, func() {
 		for index, nodeID := range restartedIDs {
-			simulation.getNode(nodeID).restartInStall(index < stall.LostDiskCount)
+			if restarted := simulation.getNode(nodeID); index > 0 || !stall.DestroysNode || !restarted.destroy(stallRestartDelay/3) {
+				restarted.restartInStall(index < stall.LostDiskCount)
+			}
 		}
 		simulation.Schedule(stallRestartDelay, simulation.checkResumption)
 	})

@@ -118,6 +118,33 @@ func TestClientFailsOverAndRemembers(t *testing.T) {
 	}
 }
 
+func TestCallThatTimesOutRemembersTheSilentNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := &fakeNodes{behaviors: map[string]behavior{"a": staySilent, "b": staySilent, "c": staySilent}}
+		client := nodes.newClient()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*leaseCall.silenceTimeout+time.Millisecond)
+		defer cancel()
+		if _, err := client.RenewLease(ctx, &pomonav1.RenewLeaseRequest{}); !isDeadlineExceeded(err) {
+			t.Fatalf("error is %v, expected the deadline", err)
+		}
+		// Node c had only a millisecond.
+		synctest.Wait()
+		delete(nodes.behaviors, "c")
+		nodes.checkRenewal(t, client, 0, "c", 0)
+	})
+}
+
+func TestHealthCheckReachesTheThirdNodeInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := &fakeNodes{behaviors: map[string]behavior{"a": staySilent, "b": staySilent}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := nodes.newClient().GetLayout(ctx, &pomonav1.GetLayoutRequest{}); err != nil {
+			t.Errorf("GetLayout returned %v, expected the answer of the third node", err)
+		}
+	})
+}
+
 func TestClientPrefersEachGroupsLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := &fakeNodes{leader: "c"}

@@ -60,7 +60,8 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 		untriedNodes = slices.Concat(untriedNodes[firstIndex:], untriedNodes[:firstIndex])
 		hedgeTimes, send = nil, call.sendWhileNodeAnswers
 	}
-	var triedNodes, failedNodes []int
+	// silentNodes have not answered for silenceTimeout.
+	var triedNodes, failedNodes, silentNodes []int
 	var runningCount, refusalCount int
 	var hedgeCount int32
 	var cause error
@@ -82,6 +83,7 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 		select {
 		case <-hedgeTimes:
 			hedgeTimer.Reset(call.silenceTimeout)
+			silentNodes = slices.DeleteFunc(slices.Clone(triedNodes), func(node int) bool { return slices.Contains(failedNodes, node) })
 			if len(untriedNodes) == 0 {
 				// A node that failed may have found a leader while another is silent.
 				untriedNodes, failedNodes = failedNodes, nil
@@ -110,6 +112,12 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 				return passResult{result.response, result.err, cause}
 			}
 			if connect.CodeOf(result.err) == connect.CodeDeadlineExceeded {
+				// The next call would otherwise spend its time on the same nodes.
+				for _, node := range silentNodes {
+					if !slices.Contains(failedNodes, node) {
+						client.nodes.recordFailure(node)
+					}
+				}
 				return passResult{nil, result.err, cause}
 			}
 			// After an overload, another node would add the same load to the same group.

@@ -23,7 +23,7 @@ const maxSmallRequestBytes = 64 << 10
 
 // GetLayout calls LedgerService.GetLayout.
 func (client *Client) GetLayout(ctx context.Context, request *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error) {
-	return callLedger(ctx, client, stub.GetLayout, request, smallCall)
+	return callLedger(ctx, client, stub.GetLayout, request, layoutCall)
 }
 
 // AddDecisionGroups calls LedgerService.AddDecisionGroups.

@@ -38,6 +38,8 @@ var (
 	largeCall = callKind{
 		silenceTimeout: time.Second, minBackoff: 200 * time.Millisecond, maxBackoff: 2 * time.Second, isLarge: true,
 	}
+	// layoutCall is answered from memory, and reaches a third node well within a health check's 1.5 s.
+	layoutCall = callKind{silenceTimeout: 400 * time.Millisecond, minBackoff: minSmallBackoff, maxBackoff: maxSmallBackoff}
 	// leaseCall leaves most of a 5 s lease for an election.
 	leaseCall = callKind{
 		silenceTimeout: 300 * time.Millisecond, minBackoff: minSmallBackoff, maxBackoff: maxSmallBackoff, isExempt: true,

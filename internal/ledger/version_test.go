@@ -22,6 +22,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/cachefile"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -46,6 +47,8 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	checkError(t, err, apierror.Unavailable, refusal)
 	oldNode := peerv1connect.NewPeerServiceClient(dialAsVersion(t, f.Cluster, "ledger/2", 1))
 	checkError(t, getError(oldNode.ListReplicas(f.ctx, &peerv1.ListReplicasRequest{})), apierror.Unavailable, refusal)
+	oldStandby := peerv1connect.NewPeerServiceClient(dialAsVersion(t, f.Cluster, "ledger/9", 4))
+	checkError(t, getError(oldStandby.ListReplicas(f.ctx, &peerv1.ListReplicasRequest{})), apierror.Unavailable, "ledger/9 has version 4")
 	for principal, expectedReason := range map[string]pomonav1.ErrorReason{
 		"aggregator/second": apierror.Unavailable, "trustee/hospital-0/trustee-0": apierror.Unavailable,
 		"client/hospital-0/second": apierror.InvalidArgument, "operator/second": apierror.InvalidArgument,
@@ -65,7 +68,7 @@ func TestCallersOfOtherVersionsWorkOrAreRefused(t *testing.T) {
 	}
 	expected := map[string]uint32{
 		"cluster": 5, "node": 5, "aggregator/old": 1, "aggregator/second": 2, "aggregator/third": 3,
-		"relay/hospital-0/old": 1, "trustee/hospital-0/trustee-0": 2,
+		"relay/hospital-0/old": 1, "trustee/hospital-0/trustee-0": 2, "ledger/9": 4,
 	}
 	checkEqual(t, "versions", versions, expected)
 
@@ -121,6 +124,20 @@ func TestDirectoryOfLaterClusterVersionIsRefused(t *testing.T) {
 	cancel()
 	testutil.RequireErrorText(t, ledger.RunWithLogger(ctx, cluster.Configs[0], slog.New(slog.DiscardHandler)),
 		"is at cluster version 6, and this binary has version 5")
+}
+
+func TestClusterVersionAwaitsNoDrainedNodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.InitializeUnnamed(t, localcluster.Topology{LedgerNodeCount: 4, ReplicaCount: 3, ShardCount: 1, DecisionGroupCount: 1})
+	setCachedClusterVersion(t, cluster, 0)
+	cluster.StartNodes(1, 2, 3)
+	operator := cluster.NewClient("operator/admin", 1)
+	// The first recovery awaits node 4.
+	testutil.Must(operator.ExcuseNode(t.Context(), &pomonav1.ExcuseNodeRequest{NodeId: 4}))
+	testutil.Must(operator.UpdateNodes(t.Context(), &pomonav1.UpdateNodesRequest{DrainedNodeIds: []uint64{4}, BaseVersion: 1}))
+	testutil.WaitUntil(t, "the cluster version rises", func() bool {
+		return testutil.Must(operator.GetLayout(t.Context(), &pomonav1.GetLayoutRequest{})).ClusterVersion == clusterversion.Current
+	})
 }
 
 func TestClusterVersionAwaitsEveryNode(t *testing.T) {

@@ -83,8 +83,10 @@ func (app *application) waitForRecovery(ctx context.Context, session *common.Ses
 	status, err := ledgerclient.WaitForStatus(ctx, session, request, func(status *pomonav1.GetStatusResponse) error {
 		report := options.buildReport(status)
 		causes := report.Problems
-		if err := ledgerclient.CheckRecovered(status); err != nil && !slices.Contains(causes, err.Error()) {
-			causes = append(causes, err.Error())
+		for _, err := range []error{ledgerclient.CheckRecovered(status), report.CheckUpgrade()} {
+			if err != nil && !slices.Contains(causes, err.Error()) {
+				causes = append(causes, err.Error())
+			}
 		}
 		if names := report.ListFailedTrustees(); len(names) > 0 {
 			causes = append(causes, fmt.Sprintf("start %s, or pass --skip-trustees", strings.Join(names, ", ")))

@@ -89,7 +89,8 @@ func (gate *Gate) logRefusal(caller identity.Principal, err error) {
 }
 
 func (gate *Gate) recordCall(caller identity.Principal, version uint32) {
-	if !isServer(caller.Role) || caller.Role == identity.RoleLedger {
+	// The status asks the placement's nodes for their versions. It would not show a standby that they refuse.
+	if !isServer(caller.Role) || caller.Role == identity.RoleLedger && version >= GetMinVersion(caller.Role, gate.getClusterVersion()) {
 		return
 	}
 	value, found := gate.lastCalls.Load(caller)
@@ -101,7 +102,7 @@ func (gate *Gate) recordCall(caller identity.Principal, version uint32) {
 	call.version.Store(version)
 }
 
-// ListServers returns the aggregators, trustees and relays that have called recently, refused ones included.
+// ListServers returns the aggregators, trustees and relays that have called recently, refused ones included, and the refused ledger nodes.
 func (gate *Gate) ListServers() (servers []*pomonav1.ServerVersion) {
 	for caller, value := range gate.lastCalls.Range {
 		call := value.(*lastCall)

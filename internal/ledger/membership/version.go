@@ -13,7 +13,7 @@ import (
 // raiseClusterVersion is the work of the catalog's leader until the cluster has this binary's version.
 //
 // The catalog accepts the command only at the placement version that was read before the survey. The survey
-// has then covered every node that is not removed.
+// has then covered every node that has a replica or can get one.
 func (manager *Manager) raiseClusterVersion(ctx context.Context, _ sharding.GroupID, _ uint64) {
 	var warningTime time.Time
 	for ctx.Err() == nil && manager.Placements.GetClusterVersion() < clusterversion.Current {

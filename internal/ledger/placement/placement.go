@@ -64,6 +64,12 @@ func ListHosts(group *statev1.GroupPlacement) []uint64 {
 	return slices.Concat(group.GetVoters(), group.GetLeaving())
 }
 
+// IsDrained reports whether node is draining and hosts no replica. It gets none unless the operator adds it again.
+func IsDrained(placement *statev1.Placement, node *pomonav1.LedgerNode) bool {
+	return node.State == Draining &&
+		!slices.ContainsFunc(placement.Groups, func(group *statev1.GroupPlacement) bool { return slices.Contains(ListHosts(group), node.Id) })
+}
+
 // IsMoving reports whether group's Raft members may differ from its voters.
 func IsMoving(group *statev1.GroupPlacement) bool { return len(group.GetLeaving()) > 0 }
 

@@ -13,6 +13,7 @@ import (
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -116,13 +117,15 @@ func (router *Router) describeAwaitedNodes() string {
 }
 
 // ListAwaitedNodes asks every node of the placement for its version, and describes each one that is not
-// known to support this binary's.
+// known to support this binary's. A drained node that is down is not awaited: like a standby, it is refused until it is upgraded.
 func (router *Router) ListAwaitedNodes(ctx context.Context) (descriptions []string) {
 	ctx, cancel := context.WithTimeout(ctx, surveyInterval)
 	defer cancel()
-	responses := router.SurveyNodes(ctx)
+	responses, current := router.SurveyNodes(ctx), router.options.Placements.GetPlacement()
 	for _, node := range router.options.Placements.ListNodes() {
-		if response := responses[node.Id]; response == nil {
+		if response := responses[node.Id]; response == nil && placement.IsDrained(current, node) {
+			continue
+		} else if response == nil {
 			descriptions = append(descriptions, fmt.Sprintf("%d (unreachable)", node.Id))
 		} else if response.Version < clusterversion.Current {
 			descriptions = append(descriptions, fmt.Sprintf("%d (version %d)", node.Id, response.Version))

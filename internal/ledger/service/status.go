@@ -9,6 +9,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -63,6 +64,11 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	acknowledgementDelays := make([]map[uint64]uint64, len(ids))
 	for _, node := range service.members.Placements.ListNodes() {
 		description, isReachable := descriptions[node.Id]
+		if principal := identity.NewLedgerPrincipal(node.Id).String(); isReachable {
+			// The node's answer is newer than its last refused call.
+			response.ServerVersions = slices.DeleteFunc(response.ServerVersions,
+				func(server *pomonav1.ServerVersion) bool { return server.Principal == principal })
+		}
 		response.Nodes = append(response.Nodes, &pomonav1.NodeStatus{
 			Id: node.Id, State: node.State, Address: node.Address, Zone: node.Zone, Excused: service.members.Host.IsExcused(node.Id),
 			Reachable: isReachable, Version: description.GetVersion(), ShedWork: description.GetShedWork(), Archive: description.GetArchive(),

@@ -37,6 +37,8 @@ type Report struct {
 	RoundProblems []string `json:"-"`
 	// Warnings name each server that has failed or was not checked, also while rounds can run without it.
 	Warnings []string `json:"warnings"`
+
+	isUpgradePending bool
 }
 
 // Node is one ledger node.
@@ -155,6 +157,9 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 	}
 	report.addOutages()
 	report.addStalledNodes()
+	if err := report.CheckUpgrade(); err != nil {
+		report.addWarning("Upgrade no aggregator yet: %v.", err)
+	}
 	report.addGroupAddition(status.GetGroupAddition())
 	report.addArchive(status)
 	report.addLedgerZones()

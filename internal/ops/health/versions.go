@@ -1,6 +1,9 @@
 package health
 
 import (
+	"fmt"
+	"slices"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/callerversion"
@@ -22,6 +25,8 @@ func (report *Report) addVersions(status *pomonav1.GetStatusResponse) {
 			report.ServerVersions = append(report.ServerVersions, ServerVersion{name, clusterversion.Normalize(node.Version)})
 		}
 	}
+	report.isUpgradePending = len(report.ServerVersions) > 0 &&
+		!slices.ContainsFunc(report.ServerVersions, func(node ServerVersion) bool { return node.Version <= report.ClusterVersion })
 	for _, server := range status.GetServerVersions() {
 		report.ServerVersions = append(report.ServerVersions, ServerVersion{server.Principal, server.Version})
 	}
@@ -37,4 +42,23 @@ func (report *Report) addVersions(status *pomonav1.GetStatusResponse) {
 				server.Principal, server.Version, minVersion)
 		}
 	}
+}
+
+// CheckUpgrade fails if every reachable ledger node is upgraded, but the cluster version has not followed. An upgraded
+// aggregator would then take no lease.
+func (report *Report) CheckUpgrade() error {
+	if !report.isUpgradePending {
+		return nil
+	}
+	var awaitedIDs []uint64
+	for _, node := range report.Nodes {
+		if !node.IsReachable && (node.State != "draining" || node.ReplicaCount > 0) {
+			awaitedIDs = append(awaitedIDs, node.ID)
+		}
+	}
+	if len(awaitedIDs) == 0 {
+		return fmt.Errorf("the cluster version is still %d", report.ClusterVersion)
+	}
+	return fmt.Errorf("the cluster version stays %d until the ledger nodes %s are upgraded and running, or you run 'pomona node remove %[2]s'",
+		report.ClusterVersion, formatNodeIDs(awaitedIDs))
 }

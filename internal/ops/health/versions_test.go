@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func TestUnfinishedUpgradeIsReported(t *testing.T) {
@@ -33,4 +34,22 @@ func TestUnfinishedUpgradeIsReported(t *testing.T) {
 	if !slices.Equal(report.ServerVersions, expectedVersions) {
 		t.Errorf("versions are %v, expected %v", report.ServerVersions, expectedVersions)
 	}
+}
+
+func TestUpgradeThatAwaitsANodeNamesIt(t *testing.T) {
+	status := &pomonav1.GetStatusResponse{Ready: true, ClusterVersion: 4, Nodes: []*pomonav1.NodeStatus{
+		{Id: 1, Reachable: true, Version: 5},
+		{Id: 2, Reachable: true, Version: 4},
+		{Id: 3, State: pomonav1.NodeState_NODE_STATE_ACTIVE},
+		{Id: 4, State: pomonav1.NodeState_NODE_STATE_DRAINING},
+	}}
+	testutil.RequireNoError(t, NewReport(status).CheckUpgrade())
+	status.Nodes[1].Version = 5
+	report := NewReport(status)
+	testutil.RequireErrorText(t, report.CheckUpgrade(), "'pomona node remove 3'")
+	if !report.IsReady || !strings.Contains(strings.Join(report.Warnings, ""), "Upgrade no aggregator yet") {
+		t.Errorf("report is %+v, expected a ready cluster with a warning", report)
+	}
+	status.ClusterVersion = 5
+	testutil.RequireNoError(t, NewReport(status).CheckUpgrade())
 }

@@ -75,6 +75,9 @@ const handoverTimeout = time.Second
 // archiveFlushTimeout bounds the wait for the archive at a clean stop.
 const archiveFlushTimeout = 500 * time.Millisecond
 
+// absenceTimeout bounds a clean stop's wait for the record of a node that is already down, which takes about 0.7 s.
+const absenceTimeout = 2 * time.Second
+
 // announcementTimeout bounds the wait for the witnesses of a clean stop.
 const announcementTimeout = time.Second
 
@@ -103,8 +106,15 @@ func RunWithLogger(ctx context.Context, configuration *config.Config, logger *sl
 type Timing struct {
 	// ReadClock is the time source of the decision groups' logical clocks.
 	ReadClock func() time.Time
-	// GetExtraStopTimeout is nil, or returns what is added to a clean stop's wait for its witnesses.
+	// GetExtraStopTimeout is nil, or returns what is added to a clean stop's waits for absences and for its witnesses.
 	GetExtraStopTimeout func() time.Duration
+}
+
+func (timing Timing) extendStopTimeout(timeout time.Duration) time.Duration {
+	if timing.GetExtraStopTimeout != nil {
+		timeout += timing.GetExtraStopTimeout()
+	}
+	return timeout
 }
 
 // RunWithTiming is [RunWithLogger] with timing.
@@ -252,6 +262,7 @@ func runNode(
 	defer context.AfterFunc(ctx, func() {
 		archives.Flush(archiveFlushTimeout)
 		host.ResignLeaderships(handoverTimeout)
+		host.WaitForAbsences(timing.extendStopTimeout(absenceTimeout))
 		stopServing()
 	})()
 	serveResult := make(chan error, 1)
@@ -277,12 +288,8 @@ func runNode(
 }
 
 func announceStop(host *replication.Host, placements *placementcache.Cache, timing Timing) {
-	timeout := announcementTimeout
-	if timing.GetExtraStopTimeout != nil {
-		timeout += timing.GetExtraStopTimeout()
-	}
 	if placements.GetClusterVersion() >= clusterversion.Third {
-		host.AnnounceStop(timeout)
+		host.AnnounceStop(timing.extendStopTimeout(announcementTimeout))
 	}
 }
 

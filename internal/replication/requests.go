@@ -245,6 +245,21 @@ func (host *Host) ResignLeaderships(timeout time.Duration) {
 	running.Wait()
 }
 
+// WaitForAbsences waits up to timeout until [replica.Replica.IsAbsenceDue] is false for every replica.
+func (host *Host) WaitForAbsences(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	checkAbsence := func(core *replica.Replica, done func(bool)) { done(core.IsAbsenceDue()) }
+	for _, groupID := range host.listRunningGroups() {
+		for {
+			if isDue, _, _ := callCore(ctx, host, groupID, checkAbsence); !isDue {
+				break
+			}
+			time.Sleep(replica.TickInterval)
+		}
+	}
+}
+
 // AnnounceStop makes every replica leave its group's Raft for good, and waits up to timeout until each has told enough
 // peers that its next start needs no others. Every node must be at cluster version 3 or later.
 func (host *Host) AnnounceStop(timeout time.Duration) {

@@ -112,9 +112,21 @@ func (replica *Replica) isLost(nodeID uint64) bool {
 	}
 	// The successor of a process that has ended needs a quorum of the others to recover, and the quorum that records it can
 	// readmit it. So an early record costs little, unless a stop notice or a boot record would let it recover with fewer.
-	stop := replica.getPeer(nodeID).stop
-	hasNotice := stop != nil && len(stop.isUnrecoveredByNonce) == 0
-	return replica.environment.IsStopped(nodeID) && !hasNotice && replica.bootStore == nil
+	return replica.environment.IsStopped(nodeID) && !replica.mayHaveUsableNotice(nodeID) && replica.bootStore == nil
+}
+
+// IsAbsenceDue reports whether the leader should be about to record a voter as absent, and the others could commit that.
+// A clean stop first waits for it, because the group's next recovery would otherwise await that voter.
+func (replica *Replica) IsAbsenceDue() bool {
+	if replica.softState.Lead == 0 || replica.environment.GetClusterVersion() < clusterversion.Fourth {
+		return false
+	}
+	membership := replica.getAppliedMembership()
+	otherIDs := excludeNodeID(membership.ListPresentVoters(), replica.nodeID)
+	runningIDs := slices.DeleteFunc(slices.Clone(otherIDs), func(nodeID uint64) bool {
+		return replica.environment.IsStopped(nodeID) || replica.isLost(nodeID)
+	})
+	return slices.ContainsFunc(otherIDs, replica.isLost) && 1+len(runningIDs) > len(membership.Voters)/2
 }
 
 // tickAbsence makes a leader readmit the absent voters that answer, and otherwise prepare to record those that no present voter

@@ -239,3 +239,21 @@ func TestExcuseSuspendsAnAbsenceOnlyIfSomeMembershipNeedsTheVoter(t *testing.T) 
 		}
 	}
 }
+
+// Node 3 stops cleanly with the leader, node 1, as its witness. Node 2 then takes over.
+func TestStopAwaitsTheAbsenceOfAVoterWhoseNoticeAHandoverHasVoided(t *testing.T) {
+	group := newScriptedGroup(t)
+	group.electReplica()
+	group.clusterVersion = clusterversion.Fourth
+	receipt := findBody[wire.StopReceipt](group.deliver(3, &wire.StopNotice{Nonce: stoppedNonce}), 3)
+	group.deliver(3, &wire.StopNotice{Nonce: stoppedNonce, Challenge: receipt.Challenge, Witnesses: []uint64{1}})
+	if group.stoppedIDs = []uint64{3}; group.IsAbsenceDue() {
+		t.Error("an absence is due while the witness leads")
+	}
+	if group.deliver(2, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(uint64(3))}); !group.IsAbsenceDue() {
+		t.Error("no absence is due after the handover")
+	}
+	if group.excusedIDs = []uint64{2}; group.IsAbsenceDue() {
+		t.Error("an absence is due that no quorum can commit")
+	}
+}

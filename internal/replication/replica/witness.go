@@ -222,6 +222,19 @@ func (stop *witnessedStop) isOnlySuccessor(nonce uint64) bool {
 	return found && len(candidates) == 1
 }
 
+// mayHaveUsableNotice reports whether nodeID has stopped cleanly, and this replica knows of nothing that has voided its notice.
+func (replica *Replica) mayHaveUsableNotice(nodeID uint64) bool {
+	stop := replica.getPeer(nodeID).stop
+	switch {
+	case stop == nil || len(stop.isUnrecoveredByNonce) > 0:
+		return false
+	case stop.notice.Challenge == 0:
+		// This replica is no witness, so its appends void the notice.
+		return !replica.isLeader()
+	}
+	return slices.Contains(stop.notice.Witnesses, replica.softState.Lead) && !slices.ContainsFunc(stop.notice.Witnesses, replica.environment.IsStopped)
+}
+
 // findValidNotice returns nil unless this replica is a witness for the incarnation of peer's last recovery request.
 func (replica *Replica) findValidNotice(peer *peer) *wire.StopNotice {
 	stop := peer.stop

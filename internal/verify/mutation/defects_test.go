@@ -224,6 +224,7 @@ var defects = []defect{
 	{"absent_voter_recorded_at_version_3", absencePath, []string{">= clusterversion.Fourth", ">= clusterversion.Third"}, outageChecks},
 	{"absent_voter_recorded_without_commit", absencePath, []string{" && progress.Match >= pending.position.Index", ""}, outageChecks},
 	{"absent_voter_stores_entry_for_others", absencePath, []string{" && !slices.Contains(absentIDs, nodeID) &&", " &&"}, scriptedChecks},
+	{"void_notice_delays_absence", "replication/replica/witness.go", []string{"return !replica.isLeader()", "return true"}, outageChecks},
 	{"boot_record_ignores_term", bootPath, []string{" && replica.hardState.Term >= record.Term", ""}, outageChecks},
 	{"boot_record_ignores_position", bootPath, []string{"replica.log.contains(record.Last)", "true"}, outageChecks},
 	{"boot_record_saved_during_recovery", bootPath, []string{" && replica.recovery == nil", ""}, outageChecks},

@@ -233,6 +233,17 @@ func TestReplicationEndsAStallBesideAnAbsenceWithOneExcuse(t *testing.T) {
 	}, "stall/resumed fault/old_disk fault/empty_disk recovery/present_voters")
 }
 
+// The handover voids the notice of the first stop, long before that node would be recorded for its silence.
+func TestReplicationEndsAStallAfterOnlyCleanStops(t *testing.T) {
+	checkSeeds(t, func(seed uint64) simulation.Config {
+		config := makeConfig(seed)
+		stall := simulation.Stall{VoterCount: 3, DownCount: 1, RestartCount: 2, Delay: 8 * time.Second, IsClean: true, HandsOver: true, MustResume: true}
+		config.Stall, config.FaultDuration = &stall, stall.GetDuration()
+		config.Workload = &keyValueWorkload{probeTime: stall.GetResumeDeadline() - time.Second}
+		return config
+	}, "stall/resumed recovery/present_voters")
+}
+
 func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeConfig, replicationCounters+`
 		aborted/superseded_false aborted/superseded_true admit/partial

@@ -26,6 +26,8 @@ type Stall struct {
 	StalledDiskCount int
 	// DestroysNode makes the first of the restarted nodes never return. The operator excuses it when the others start, and replaces it after the faults.
 	DestroysNode bool
+	// HandsOver makes the first nodes stop cleanly, and every leader then hand over, as it does before its own clean stop.
+	HandsOver bool
 	// IsSilent makes the nodes that are down refuse no connection.
 	IsSilent                          bool
 	IsClean, IsReboot, HasBootRecords bool
@@ -64,9 +66,16 @@ func (simulation *Simulation) startStall() {
 	}
 	simulation.Schedule(stallStart, func() {
 		for _, nodeID := range downIDs {
-			simulation.getNode(nodeID).crash(simulation.config.FaultDuration)
+			if stall.HandsOver {
+				simulation.getNode(nodeID).stopCleanly(simulation.config.FaultDuration)
+			} else {
+				simulation.getNode(nodeID).crash(simulation.config.FaultDuration)
+			}
 		}
 	})
+	if stall.HandsOver {
+		simulation.Schedule(stallStart+stall.Delay/2, simulation.resignLeaderships)
+	}
 	simulation.Schedule(stallStart+stall.Delay, func() {
 		for index, nodeID := range restartedIDs {
 			if restarted := simulation.getNode(nodeID); index > 0 || !stall.DestroysNode || !restarted.destroy(stallRestartDelay/3) {
@@ -75,6 +84,14 @@ func (simulation *Simulation) startStall() {
 		}
 		simulation.Schedule(stallRestartDelay, simulation.checkResumption)
 	})
+}
+
+func (simulation *Simulation) resignLeaderships() {
+	for _, group := range simulation.groups {
+		for _, leader := range group.listLeaders() {
+			leader.runOnThread(func() { leader.core.ResignLeadership() })
+		}
+	}
 }
 
 func (node *node) restartInStall(losesDisk bool) {

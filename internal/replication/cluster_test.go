@@ -52,6 +52,8 @@ type testCluster struct {
 	t           testing.TB
 	limits      replication.Limits
 	nodes       map[uint64]*testNode
+	// getClusterVersion is nil for the current version.
+	getClusterVersion func() uint32
 	// nodeIDsByAddress maps the local address of each connection to its dialer.
 	nodeIDsByAddress sync.Map
 }
@@ -107,14 +109,19 @@ func startCluster(t testing.TB, voterCount int, limits replication.Limits) *test
 func startMachineCluster(t testing.TB, voterCount int, limits replication.Limits, openMachine statestore.OpenFunc) *testCluster {
 	cluster := newCluster(t, voterCount+1, limits)
 	cluster.openMachine = openMachine
+	cluster.startVoters(voterCount)
+	return cluster
+}
+
+// startVoters runs testGroup on nodes 1 to voterCount. The next node is the spare.
+func (cluster *testCluster) startVoters(voterCount int) {
 	cluster.nodes[uint64(voterCount+1)].isSpare.Store(true)
 	voters := cluster.listNodeIDs()[:voterCount]
 	for _, nodeID := range voters {
-		testutil.RequireNoError(t, replication.InitGroups(cluster.getStorageConfig(nodeID), map[uint32][]uint64{testGroup: voters}, nil))
+		testutil.RequireNoError(cluster.t, replication.InitGroups(cluster.getStorageConfig(nodeID), map[uint32][]uint64{testGroup: voters}, nil))
 		cluster.start(nodeID)
 	}
 	cluster.waitForConvergence(voters...)
-	return cluster
 }
 
 func (cluster *testCluster) listNodeIDs() []uint64 {
@@ -165,9 +172,10 @@ func (machine hookedMachine) Apply(command []byte) []byte {
 func (cluster *testCluster) getConfig(nodeID uint64) replication.Config {
 	node := cluster.nodes[nodeID]
 	return replication.Config{
-		StorageConfig: cluster.getStorageConfig(nodeID),
-		Limits:        cluster.limits,
-		Logger:        slog.New(slog.NewTextHandler(cluster.t.Output(), nil)).With("node", nodeID),
+		StorageConfig:     cluster.getStorageConfig(nodeID),
+		Limits:            cluster.limits,
+		GetClusterVersion: cluster.getClusterVersion,
+		Logger:            slog.New(slog.NewTextHandler(cluster.t.Output(), nil)).With("node", nodeID),
 		GetOpenFunc: func(uint32) statestore.OpenFunc {
 			return func(store statestore.Store) (statestore.StateMachine, error) {
 				node.store.Store(&store)

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -120,16 +120,22 @@ func TestConcurrentCommandsShareEntries(t *testing.T) {
 	cluster.waitUntil("one leader has received every command", func() bool {
 		leaderID := cluster.waitForLeader()
 		leader, first := cluster.getHost(leaderID), cluster.getStatus(leaderID)
-		var writers errgroup.Group
-		for index := range commandCount {
-			writers.Go(func() error {
-				_, err := leader.Propose(t.Context(), testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)))
-				return err
-			})
+		if !first.IsLeader {
+			return false
 		}
-		if err := writers.Wait(); err != nil {
-			if cluster.getStatus(cluster.waitForLeader()).Term == first.Term {
-				t.Fatalf("Propose returned %v, although term %d has not ended", err, first.Term)
+		// Goroutines would arrive as the scheduler runs them, which may be one in each commit.
+		results := make(chan error, commandCount)
+		for index := range commandCount {
+			leader.StartProposal(testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)), time.Time{},
+				func(_ []byte, err error) { results <- err })
+		}
+		var err error
+		for range commandCount {
+			err = cmp.Or(err, <-results)
+		}
+		if err != nil {
+			if status := cluster.getStatus(leaderID); status.Leadership == first.Leadership {
+				t.Fatalf("a proposal returned %v, although node %d still leads in term %d", err, leaderID, first.Term)
 			}
 			return false
 		}

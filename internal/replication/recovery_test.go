@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -119,7 +120,10 @@ func TestFollowerWithLostLogWaitsWhileLeaderIsDown(t *testing.T) {
 
 func TestBarrierLetsRecoveryFinishWithoutDeadPeer(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 5, smallLimits)
+	// Version 3 records no absence. On a slow machine, that of node 5 could end the recovery before the barrier does.
+	cluster := newCluster(t, 6, smallLimits)
+	cluster.getClusterVersion = func() uint32 { return clusterversion.Third }
+	cluster.startVoters(5)
 	cluster.writeKeys(0, 40)
 	cluster.crash(4, 5)
 	cluster.nodes[4].fileSystem = vfs.NewCrashableMem()

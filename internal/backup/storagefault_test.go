@@ -36,6 +36,9 @@ var (
 	faultSeed  = flag.Uint64("fault-seed", 1, "seed of the drawn faults and of partial listings")
 )
 
+// lossTime precedes the end of every archive, so that no run is refused for how long the test has taken.
+var lossTime = time.Now()
+
 // memoryStore is a location that a run can copy cheaply.
 type memoryStore struct {
 	mutex   sync.Mutex
@@ -197,7 +200,7 @@ func (run *faultRun) injectFaults(t *testing.T, command commandFunc) (expected a
 
 func verifyArchive(ctx context.Context, _ *faultRun, origin *backup.Origin) (any, error) {
 	// A result states that a restore would lose nothing, whatever copies the error names.
-	verification, err := origin.VerifyArchive(ctx, nil, time.Time{})
+	verification, err := origin.VerifyArchive(ctx, nil, lossTime)
 	if verification == nil {
 		return nil, err
 	}
@@ -206,7 +209,7 @@ func verifyArchive(ctx context.Context, _ *faultRun, origin *backup.Origin) (any
 
 // prepareAndReadBack also requires that each location has all of the prepared restore and of the history, and the fence.
 func prepareAndReadBack(ctx context.Context, run *faultRun, origin *backup.Origin) (any, error) {
-	report, err := origin.Prepare(ctx, run.loadConfig(), backup.Options{FencesRunningLedger: true})
+	report, err := origin.Prepare(ctx, run.loadConfig(), backup.Options{FencesRunningLedger: true, LossTime: lossTime})
 	if err != nil {
 		return nil, err
 	}

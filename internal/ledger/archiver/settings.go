@@ -96,7 +96,7 @@ func (archiver *Archiver) leadSettings(ctx context.Context) {
 			if former.Removal != nil {
 				continue
 			}
-			// A lost location is expected to fail. If it has a fence, a restore has started from it.
+			// A lost location is expected to fail. If it has a fence beside its marker, a restore has started from it.
 			isRedirected, err := protocol.RedirectLostLocation(ctx, current, former)
 			if archiver.stopIfFenced(err) == nil && isRedirected {
 				archiver.logger.Info("a lost archive location has returned, and now leads a restore to the present ones", "location", former.Name)

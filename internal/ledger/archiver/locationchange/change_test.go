@@ -123,6 +123,19 @@ func TestEveryLocationIsReplacedAsLostAndOneReturns(t *testing.T) {
 	}
 }
 
+func TestFenceInALostLocationCountsOnlyBesideItsMarker(t *testing.T) {
+	t.Parallel()
+	ledger := newTestLedger(t, "a", "b")
+	testutil.RequireNoError(t, ledger.RequestChange(t.Context(), &pomonav1.UpdateArchiveRequest{RemovedLocation: "a", IsLost: true}))
+	for _, expectedText := range []string{"has fenced", ""} {
+		testutil.RequireNoError(t, ledger.openDirectly("a").Locations[0].WriteFence(t.Context(), ""))
+		_, err := ledger.RedirectLostLocation(t.Context(), ledger.current, ledger.current.Archive.FormerLocations[0])
+		testutil.RequireErrorText(t, err, expectedText)
+		// Another ledger reuses the emptied location, and is restored.
+		clear(ledger.stores["a"].objects)
+	}
+}
+
 func TestUncommittedRecordOfVersionFourIsSuperseded(t *testing.T) {
 	t.Parallel()
 	for _, names := range [][]string{{"b"}, {"a", "b", "phantom"}} {

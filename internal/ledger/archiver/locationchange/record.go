@@ -3,7 +3,7 @@ package locationchange
 import (
 	"cmp"
 	"context"
-	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -56,7 +56,8 @@ func (protocol Protocol) RedirectLostLocation(ctx context.Context, current *stat
 		return false, err
 	}
 	location := target.Locations[0]
-	if err := location.CheckWritable(ctx, target.Epoch, lost.Id); errors.Is(err, archive.ErrNoMarker) {
+	// Without the marker, the location and any fence in it may be another ledger's.
+	if markers, err := location.CheckMarkers(ctx, target.Epoch, lost.Id); !slices.Contains(markers.LocationIDs, lost.Id) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -60,8 +60,7 @@ func InProject(name string) StudyOption {
 }
 
 // MaxDeniedFraction pauses the study, uncharged, if more of its cohort than fraction lacks the allowance for a round.
-// The default is 0.1, and 1 accepts every round.
-// fraction is a multiple of 0.05. Without this option the study has no such limit.
+// fraction is a multiple of 0.05. The default is 0.1, and 1 accepts every round.
 func MaxDeniedFraction(fraction float64) StudyOption {
 	return func(request *pomonav1.CreateStudyRequest) { request.MaxDeniedFraction = fraction }
 }

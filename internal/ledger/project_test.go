@@ -158,6 +158,13 @@ func TestFloorKeepsAllowanceForStudies(t *testing.T) {
 	checkEqual(t, "admitted", f.reserveAttempt(f.openAttempt("study", 1), f.indexes[0]).AdmittedPatientSet, encodeIndexes(f.indexes[0]))
 }
 
+func (f *fixture) waitForAbortedHolds() {
+	testutil.WaitUntil(f.t, "the shards have released the attempt's holds", func() bool {
+		return !slices.ContainsFunc(testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups,
+			func(group *pomonav1.GroupStatus) bool { return group.UnsettledDecisionCount > 0 })
+	})
+}
+
 // A hold may be a charge that has not settled, and the study has the default limit.
 func TestHeldCohortAbortsTheAttemptWithoutAPause(t *testing.T) {
 	t.Parallel()
@@ -173,11 +180,26 @@ func TestHeldCohortAbortsTheAttemptWithoutAPause(t *testing.T) {
 		Attempt: f.openAttempt("study", 1), PatientSet: encodeIndexes(f.indexes[:125]...),
 	})
 	checkError(t, err, apierror.Stale, decision.HeldReason)
+	f.waitForAbortedHolds()
 	if study := f.getStudy("study"); study.State != pomonav1.StudyState_STUDY_STATE_RUNNING || study.DeniedPercent != 20 || len(study.SpentUnits) > 0 {
 		t.Errorf("study is {%v}, expected it to run, uncharged, with denied_percent 20", study)
 	}
 
-	attempt := f.openAttempt("study", 2)
+	// An agent's account has the holds of its own uploads, so it does not name those patients.
+	_, err = f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{
+		Attempt: f.openAttempt("study", 2), PatientSet: encodeIndexes(f.indexes[:100]...), PostponedPatientCount: 25, HeldPatientCount: 25,
+	})
+	checkError(t, err, apierror.Stale, decision.HeldReason)
+	f.waitForAbortedHolds()
+
+	// Exhausted patients within the limit cause no pause, even if held ones exceed it.
+	_, err = f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{
+		Attempt: f.openAttempt("study", 3), PatientSet: encodeIndexes(f.indexes[10:110]...), ExhaustedPatientSet: encodeIndexes(f.indexes[:10]...),
+	})
+	checkError(t, err, apierror.Stale, decision.HeldReason)
+	f.waitForAbortedHolds()
+
+	attempt := f.openAttempt("study", 4)
 	f.reserveAttempt(attempt, f.indexes[:110]...)
 	testutil.Must(f.aggregator.CommitAttempt(f.ctx, newCommitRequest(attempt, 4)))
 	checkEqual(t, "peak_denied_percent", f.getStudy("study").PeakDeniedPercent, 10)
@@ -220,10 +242,7 @@ func TestDeniedPercentCountsOnlyPatientsWithoutAllowance(t *testing.T) {
 			t.Errorf("%+v: the study is {%v}, its attempt is {%v}, and the error is %v", testCase, study, outcome, err)
 		}
 		testutil.Must(f.aggregator.AbortAttempt(f.ctx, &pomonav1.AbortAttemptRequest{Attempt: attempt}))
-		testutil.WaitUntil(t, "the shards have released the attempt's holds", func() bool {
-			return !slices.ContainsFunc(testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups,
-				func(group *pomonav1.GroupStatus) bool { return group.UnsettledDecisionCount > 0 })
-		})
+		f.waitForAbortedHolds()
 	}
 	f.checkBudget(50, 0, 0)
 	if study := testutil.Must(f.NewClient("researcher/bob").GetStudy(f.ctx, &pomonav1.GetStudyRequest{Study: "study"})).Study; study.DeniedPercent != 0 {

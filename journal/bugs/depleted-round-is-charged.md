@@ -6,5 +6,6 @@
 - **Fix:** From cluster version 5 a shard also returns the other denied patients, and the fraction has both. Above the limit the attempt aborts uncharged. The study pauses only if the exhausted patients alone exceed the limit. Otherwise the retry finds the holds released or charged. The ledger gives every new study the default.
 - **Rejected:** Naming the decision group's unsettled commits in the reservation. That misses other groups' commits, and a hold that is released afterwards biases the round just as much.
 - **Cost:** Rounds of studies that compete for nearly exhausted patients now wait for each other. The load generator sets the limit to 1, which is the load that it had.
-- **Limits:** Patients whom an agent postpones count as neither, because they include those of an unreachable shard.
+- **The first fix was incomplete,** as a third model tester showed. If the hold is another study's at the same agents, their accounts have it too, and they do not name those patients. A join now says how many of its postponed patients are held. That fix had also removed the command line's default, which a node of version 4 still needs.
+- **Limits:** Patients who await a policy lookup count as neither, because they include those of an unreachable shard. A held patient of several hospitals counts once for each. An agent of version 4 reports none as held.
 - **Tests:** `TestHeldCohortAbortsTheAttemptWithoutAPause`

@@ -31,7 +31,7 @@ class LocalEngine:
     def get_strategy(self):
         return "batched" if self.is_batched.any() else "sequential"
 
-    def run_round(self, patient_ids=None, key=b"", sampled_ids=None, timeout_seconds=math.inf):
+    def run_round(self, patient_ids=None, key=b"", sampled_ids=None, timeout_seconds=math.inf, has_ended=lambda: False):
         """Return the clipped sum, or the evaluated rows, of `patient_ids`. The default is all patients.
 
         It sets `zeroed_counts`, `gradient_norms` by ID for each finished patient, and each report's `report_seconds`.
@@ -43,7 +43,7 @@ class LocalEngine:
         total, rows = np.zeros(sum(value.size for value in weights.values())), []
         self.zeroed_counts, self.gradient_norms, self.report_seconds = Counter(), {}, []
         for report in self.engine.run_round(
-            weights, participants, key, self.is_evaluation, start_time + timeout_seconds
+            weights, participants, key, self.is_evaluation, start_time + timeout_seconds, has_ended
         ):
             self.report_seconds.append(time.monotonic() - start_time)
             finished_ids, outcome = ids[report.round_indexes].tolist(), report.outcome

@@ -209,6 +209,14 @@ def test_progress_is_reported_although_a_further_result_has_arrived(monkeypatch)
     check_results(total, 19 * patient_sum)
 
 
+def test_ended_attempt_stops_a_slow_call():
+    study, answers = create_study(BLOCKING_CALLS["sleep"], [5]), iter([False, False, True])
+    expected = study.run_round([0])
+    study.run_round([5], timeout_seconds=3600, has_ended=lambda: next(answers))
+    assert (study.gradient_norms, list(answers), list_worker_ids(study)) == ({}, [], [])
+    check_results(study.run_round([0]), expected)
+
+
 def cancel_call():
     raise asyncio.CancelledError
 

@@ -398,7 +398,10 @@ type JoinRequest struct {
 	// How many others it has left out, such as those whose allowance a pending
 	// upload holds. They count as patients of the cohort who are not exhausted.
 	PostponedPatientCount uint32 `protobuf:"varint,91,opt,name=postponed_patient_count,json=postponedPatientCount,proto3" json:"postponed_patient_count,omitempty"`
-	// The two fields above are complete, even if they are empty. An agent of
+	// How many of those it has left out because their allowance is held. They count
+	// as denied.
+	HeldPatientCount uint32 `protobuf:"varint,93,opt,name=held_patient_count,json=heldPatientCount,proto3" json:"held_patient_count,omitempty"`
+	// The fields above are complete, even if they are empty. An agent of
 	// version 3 leaves patients out without reporting them.
 	ReportsOmissions bool `protobuf:"varint,92,opt,name=reports_omissions,json=reportsOmissions,proto3" json:"reports_omissions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -487,6 +490,13 @@ func (x *JoinRequest) GetExhaustedPatientList() []byte {
 func (x *JoinRequest) GetPostponedPatientCount() uint32 {
 	if x != nil {
 		return x.PostponedPatientCount
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetHeldPatientCount() uint32 {
+	if x != nil {
+		return x.HeldPatientCount
 	}
 	return 0
 }
@@ -963,7 +973,7 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"model_file\x18\a \x01(\fR\tmodelFile\x129\n" +
 	"\vlast_commit\x18\b \x01(\v2\x18.pomona.v1.CommitSummaryR\n" +
 	"lastCommit\x12'\n" +
-	"\x0fprobe_addresses\x18\t \x03(\tR\x0eprobeAddresses\"\x8b\x03\n" +
+	"\x0fprobe_addresses\x18\t \x03(\tR\x0eprobeAddresses\"\xb9\x03\n" +
 	"\vJoinRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -974,7 +984,8 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\fpatient_list\x18\x05 \x01(\fR\vpatientList\x129\n" +
 	"\x19has_no_evaluation_patient\x18\x06 \x01(\bR\x16hasNoEvaluationPatient\x124\n" +
 	"\x16exhausted_patient_list\x18Z \x01(\fR\x14exhaustedPatientList\x126\n" +
-	"\x17postponed_patient_count\x18[ \x01(\rR\x15postponedPatientCount\x12+\n" +
+	"\x17postponed_patient_count\x18[ \x01(\rR\x15postponedPatientCount\x12,\n" +
+	"\x12held_patient_count\x18] \x01(\rR\x10heldPatientCount\x12+\n" +
 	"\x11reports_omissions\x18\\ \x01(\bR\x10reportsOmissions\"\xec\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x10needs_signed_key\x18\x01 \x01(\bR\x0eneedsSignedKey\x12\x1e\n" +

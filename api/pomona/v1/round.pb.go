@@ -486,6 +486,8 @@ type ReserveAttemptRequest struct {
 	ExhaustedPatientSet []byte `protobuf:"bytes,90,opt,name=exhausted_patient_set,json=exhaustedPatientSet,proto3" json:"exhausted_patient_set,omitempty"`
 	// The sum of the joins' postponed_patient_count.
 	PostponedPatientCount uint64 `protobuf:"varint,91,opt,name=postponed_patient_count,json=postponedPatientCount,proto3" json:"postponed_patient_count,omitempty"`
+	// The sum of their held_patient_count.
+	HeldPatientCount uint64 `protobuf:"varint,93,opt,name=held_patient_count,json=heldPatientCount,proto3" json:"held_patient_count,omitempty"`
 	// Every join had reports_omissions.
 	HasAllOmissions bool `protobuf:"varint,92,opt,name=has_all_omissions,json=hasAllOmissions,proto3" json:"has_all_omissions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -546,6 +548,13 @@ func (x *ReserveAttemptRequest) GetExhaustedPatientSet() []byte {
 func (x *ReserveAttemptRequest) GetPostponedPatientCount() uint64 {
 	if x != nil {
 		return x.PostponedPatientCount
+	}
+	return 0
+}
+
+func (x *ReserveAttemptRequest) GetHeldPatientCount() uint64 {
+	if x != nil {
+		return x.HeldPatientCount
 	}
 	return 0
 }
@@ -1587,13 +1596,14 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\x13OpenAttemptResponse\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
-	"\x05model\x18\x03 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\"\x80\x02\n" +
+	"\x05model\x18\x03 \x01(\v2\x17.pomona.v1.ModelVersionR\x05model\"\xae\x02\n" +
 	"\x15ReserveAttemptRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vpatient_set\x18\x02 \x01(\fR\n" +
 	"patientSet\x122\n" +
 	"\x15exhausted_patient_set\x18Z \x01(\fR\x13exhaustedPatientSet\x126\n" +
-	"\x17postponed_patient_count\x18[ \x01(\x04R\x15postponedPatientCount\x12*\n" +
+	"\x17postponed_patient_count\x18[ \x01(\x04R\x15postponedPatientCount\x12,\n" +
+	"\x12held_patient_count\x18] \x01(\x04R\x10heldPatientCount\x12*\n" +
 	"\x11has_all_omissions\x18\\ \x01(\bR\x0fhasAllOmissions\"y\n" +
 	"\x16ReserveAttemptResponse\x120\n" +
 	"\x14admitted_patient_set\x18\x01 \x01(\fR\x12admittedPatientSet\x12-\n" +

@@ -1,6 +1,7 @@
 package researcher
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -200,7 +201,10 @@ func createStudy(ctx context.Context, session *common.Session, file *studyfile.F
 	}
 	if hasProjects, err := hasProjects(session, ctx); err != nil {
 		return nil, err
-	} else if !hasProjects && file.Tuning != nil {
+	} else if hasProjects {
+		// A node of version 4 has no default.
+		request.MaxDeniedFraction = cmp.Or(request.MaxDeniedFraction, studyspec.DefaultMaxDeniedPercent/100.0)
+	} else if file.Tuning != nil {
 		// A node of version 3 would ignore the field.
 		return nil, errors.New("[tuning] needs cluster version 5: the operator must upgrade every ledger node")
 	}

@@ -25,6 +25,8 @@ type Cohort struct {
 	// PostponedCount counts those whom they have left out for any other reason.
 	Exhausted      patient.PackedSet
 	PostponedCount uint64
+	// HeldCount is the part of PostponedCount whose allowance is held.
+	HeldCount uint64
 	// HasAllOmissions is set if every agent has reported both.
 	HasAllOmissions bool
 	// Resolution is set if the patients were named by token.

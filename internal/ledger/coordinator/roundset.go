@@ -92,7 +92,7 @@ func observeShardReplies(calls []router.Call, startTime time.Time) {
 
 // sumExhaustion leaves a shard that has not answered out of both sums, so that it moves the fraction in neither direction.
 func sumExhaustion(calls []router.Call, cohort *Cohort) *statev1.Exhaustion {
-	exhaustion := &statev1.Exhaustion{NamedCount: cohort.PostponedCount, IsComplete: cohort.HasAllOmissions}
+	exhaustion := &statev1.Exhaustion{NamedCount: cohort.PostponedCount, HeldCount: cohort.HeldCount, IsComplete: cohort.HasAllOmissions}
 	var hasAnswered [patient.MaxShardCount]bool
 	for _, call := range calls {
 		if shard := call.GroupID.GetIndex(); call.Err == nil {

@@ -160,6 +160,7 @@ func (service *Service) ReserveAttempt(
 		return nil, err
 	}
 	cohort.PostponedCount, cohort.HasAllOmissions = min(request.PostponedPatientCount, math.MaxUint32), request.HasAllOmissions
+	cohort.HeldCount = min(request.HeldPatientCount, cohort.PostponedCount)
 	if cohort.Exhausted, err = parseSet("exhausted_patient_set", request.ExhaustedPatientSet); err != nil {
 		return nil, err
 	}

@@ -218,14 +218,15 @@ func (account *Account) SelectPatients(
 	return selected.allowed, cmp.Or(err, account.store.checkWritable())
 }
 
-// ListExhausted returns those of patients, in order, who lack the allowance for attempt even without any hold.
-func (account *Account) ListExhausted(attempt Attempt, patients []patient.Index) ([]patient.Index, error) {
+// ListDenied returns those of patients, in order, who lack the allowance for attempt even without any hold, and the number
+// who lack it only because of a hold.
+func (account *Account) ListDenied(attempt Attempt, patients []patient.Index) (exhausted []patient.Index, heldCount int, _ error) {
 	var selected selection
 	err := account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
 		selected, err = account.dividePatients(state, attempt, patients, state.keptIndexes)
 		return nil, err
 	})
-	return selected.exhausted, err
+	return selected.exhausted, len(selected.blocked), err
 }
 
 // Admission is the verified result of a join.

@@ -59,11 +59,12 @@ func (attempt *Attempt) describeOmissions(cohort, selected []patient.Index) (*po
 	if len(selected) == len(cohort) {
 		return request, nil
 	}
-	exhausted, err := attempt.agent.account.ListExhausted(attempt.describeForAccount(), cohort)
+	exhausted, heldCount, err := attempt.agent.account.ListDenied(attempt.describeForAccount(), cohort)
 	if err != nil {
 		return nil, err
 	}
 	request.PostponedPatientCount = uint32(max(0, len(cohort)-len(selected)-len(exhausted)))
+	request.HeldPatientCount = min(uint32(heldCount), request.PostponedPatientCount)
 	request.ExhaustedPatientList, err = patient.EncodeList(sortPatients(exhausted))
 	return request, err
 }

@@ -201,4 +201,7 @@ func TestStrictAccountOmitsNoAdmittedPatient(t *testing.T) {
 	if admitted := testutil.Must(fixture.joinAttempt(agent, patients...)).GetAdmittedPatients(); !slices.Equal(admitted, patients[1:]) {
 		t.Errorf("the next join admitted %v, expected %v", admitted, patients[1:])
 	}
+	if join := fixture.lastJoin.Load(); join.GetHeldPatientCount() != 1 || join.GetPostponedPatientCount() != 1 {
+		t.Errorf("the join is {%v}, expected one postponed patient, who is held", join)
+	}
 }

@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	// leaseWatchDelay is how long calls may be pending before the lease is watched on their behalf.
+	// leaseWatchDelay is how long calls may be pending before the lease is watched on their behalf. A study with
+	// a short join_timeout has a quarter of that instead, so that a client learns of a retry while it can join.
 	leaseWatchDelay = time.Second
 	// lateCallTimeout is the least time that a call gets, even after the upload deadline.
 	lateCallTimeout = 5 * time.Second
@@ -294,7 +295,7 @@ func (attempt *Attempt) sendJoin(
 	request := &pomonav1.JoinRequest{Attempt: attempt.GetID(), JoinNonce: nonce[:], KeyId: key.public.ID[:], PatientList: patientList}
 	request.HasNoEvaluationPatient = attempt.IsEvaluation() && len(patientList) == 0
 	request.ExhaustedPatientList, request.PostponedPatientCount = omissions.ExhaustedPatientList, omissions.PostponedPatientCount
-	request.ReportsOmissions = true
+	request.HeldPatientCount, request.ReportsOmissions = omissions.HeldPatientCount, true
 	if _, wasSent := key.recipients.LoadOrStore(attempt.announcement.holder.address, nil); !wasSent {
 		request.SignedKey = key.public.Signed
 	}

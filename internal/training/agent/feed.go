@@ -145,7 +145,7 @@ func (feed *feed) addPendingCalls(delta int) {
 		feed.stopWatch = nil
 	} else if feed.stopWatch == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		timer := time.AfterFunc(leaseWatchDelay, func() {
+		timer := time.AfterFunc(min(leaseWatchDelay, feed.spec.GetJoinTimeout().AsDuration()/4), func() {
 			for feed.waitForChange(ctx, feed.getLatest()) == nil {
 			}
 		})

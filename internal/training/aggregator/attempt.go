@@ -76,8 +76,8 @@ type member struct {
 	patients *patientList
 	// exhausted has those whom the client has left out for lack of allowance. It may be nil, and belongs to the runner likewise.
 	exhausted *patientList
-	// postponedCount is the number that it has left out for any other reason.
-	postponedCount uint32
+	// postponedCount is the number that it has left out for any other reason, and heldCount the part whose allowance is held.
+	postponedCount, heldCount uint32
 	// reportsOmissions is false for an agent of version 3, which states neither.
 	reportsOmissions bool
 	// uploadLock holds a value while an upload of this client is being read.

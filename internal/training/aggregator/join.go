@@ -142,6 +142,7 @@ func (aggregator *aggregator) addJoin(
 			patients:                patients,
 			exhausted:               exhausted,
 			postponedCount:          request.GetPostponedPatientCount(),
+			heldCount:               min(request.GetHeldPatientCount(), request.GetPostponedPatientCount()),
 			reportsOmissions:        request.GetReportsOmissions(),
 			uploadLock:              make(chan struct{}, 1),
 		},

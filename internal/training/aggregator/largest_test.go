@@ -39,7 +39,7 @@ func TestLargeModelIsReleasedAfterATakeover(t *testing.T) {
 				spec.RoundCount, spec.Optimizer.Algorithm = 2, testCase.optimizer.Algorithm
 			})
 			if version := study.spec.GetFormatVersion(); (version == studyspec.ThirdFormatVersion) != (testCase.parameterCount > maxFirstFormatParameterCount) {
-				t.Fatalf("format_version is %d for %d parameters, expected 2 only above %d", version, testCase.parameterCount, maxFirstFormatParameterCount)
+				t.Fatalf("format_version is %d for %d parameters, expected 3 only above %d", version, testCase.parameterCount, maxFirstFormatParameterCount)
 			}
 			if testCase.isAveraged {
 				// This gives the largest optimizer state: two moments and the mean.

@@ -198,9 +198,10 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 // reservePatients has the ledger hold the round's cost on the named patients, and assigns each
 // admitted one to one member.
 func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt, members []*member) error {
-	lists, postponedCount := make([]*patientList, len(members)), uint64(0)
+	lists, postponedCount, heldCount := make([]*patientList, len(members)), uint64(0), uint64(0)
 	for index, member := range members {
 		lists[index], postponedCount = member.patients, postponedCount+uint64(member.postponedCount)
+		heldCount += uint64(member.heldCount)
 	}
 	defer releaseIndexes(lists)
 	collected := collectPatients(lists)
@@ -215,7 +216,8 @@ func (runner *studyRunner) reservePatients(ctx context.Context, attempt *attempt
 	defer cancel()
 	reserved, err := runner.aggregator.ledger.ReserveAttempt(ctx, &pomonav1.ReserveAttemptRequest{
 		Attempt: attempt.id, PatientSet: patient.EncodeSet(named), ExhaustedPatientSet: exhaustedSet, PostponedPatientCount: postponedCount,
-		HasAllOmissions: !slices.ContainsFunc(members, func(member *member) bool { return !member.reportsOmissions }),
+		HeldPatientCount: heldCount,
+		HasAllOmissions:  !slices.ContainsFunc(members, func(member *member) bool { return !member.reportsOmissions }),
 	})
 	if err != nil {
 		return fmt.Errorf("reserve: %w", err)

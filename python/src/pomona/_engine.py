@@ -125,8 +125,11 @@ class Engine:
         key: bytes,
         is_evaluation: bool = False,
         deadline: float = math.inf,
+        has_ended: Callable[[], bool] = lambda: False,
     ) -> Iterator[Report]:
         """Report each patient who finishes before `deadline`, a value of `time.monotonic`, exactly once.
+
+        The round also ends soon after `has_ended` returns True.
 
         There is one report unless a call is slow. `key` determines each patient's random streams. The caller must
         exhaust or close the iterator before the next round.
@@ -137,7 +140,7 @@ class Engine:
         assignments = list(self._create_assignments(participants, key, is_evaluation))
         scheduler = RoundScheduler(self._pool, self._core_count, self._total_length, assignments)
         try:
-            yield from scheduler.run_tasks(deadline)
+            yield from scheduler.run_tasks(deadline, has_ended)
         finally:
             scheduler.stop_tasks()
 

@@ -9,7 +9,7 @@ import os
 import signal
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from multiprocessing.connection import wait
 from typing import NamedTuple
@@ -28,7 +28,8 @@ _MAX_SLOW_CALL_COUNT = 4
 # A round that is still running after this share of its time reports its progress, so that the agent can tell the
 # hospital how much time it lacks.
 _PROGRESS_REPORT_SHARE = 0.9
-_MAX_WAIT_SECONDS = 60
+# A slow call delays the retry of an attempt that has ended by at most this long.
+_END_POLL_SECONDS = 0.05
 
 
 class Assignment(NamedTuple):
@@ -58,14 +59,22 @@ class RoundScheduler:
         # Such a worker may hold its total's lock, or have sent a part of its result.
         self._suspended: set[Channel] = set()
 
-    def run_tasks(self, deadline: float) -> Iterator[Report]:
-        """Yield a report whenever no call but a slow one remains, until `deadline`. Then call `stop_tasks`."""
+    def run_tasks(self, deadline: float, has_ended: Callable[[], bool]) -> Iterator[Report]:
+        """Yield a report whenever no call but a slow one remains, until `deadline` or `has_ended()`.
+
+        Then call `stop_tasks`.
+        """
         window_seconds = deadline - (start_time := time.monotonic())
         progress_time = start_time + _PROGRESS_REPORT_SHARE * window_seconds
+        poll_time = start_time + _END_POLL_SECONDS
         while (self._queue or self._running or self._finished) and (now := time.monotonic()) < deadline:
             slow_times = [slow_time for _, slow_time in self._running.values() if slow_time > now]
             has_capacity = len(self._running) < self._core_count + _MAX_SLOW_CALL_COUNT
-            if self._queue and len(slow_times) < self._core_count and has_capacity:
+            if now >= poll_time:
+                if has_ended():
+                    return
+                poll_time = time.monotonic() + _END_POLL_SECONDS
+            elif self._queue and len(slow_times) < self._core_count and has_capacity:
                 self._start_task(self._queue.popleft(), _SLOW_CALL_SHARE * window_seconds)
             elif self._finished and not slow_times:
                 yield from self._create_report()
@@ -76,7 +85,7 @@ class RoundScheduler:
                 slow_workers = {worker for worker, (_, slow_time) in self._running.items() if slow_time <= now}
                 self._set_suspended_workers(slow_workers if len(slow_times) >= self._core_count else set())
                 workers = {worker.connection: worker for worker in self._running}
-                wake_time = min(deadline, progress_time, now + _MAX_WAIT_SECONDS, *slow_times)
+                wake_time = min(deadline, progress_time, poll_time, *slow_times)
                 for connection in wait(workers, wake_time - now):
                     self._receive_result(workers[connection])  # type: ignore[index]
 

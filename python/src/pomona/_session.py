@@ -105,7 +105,9 @@ class Session:
         key = derive_round_key(self._seed, current.number, current.attempt)
         causes = Counter[str]()
         participants = Participants(self._find_patient_indexes(current), current._ledger_indexes, current._is_sampled)
-        for report in engine.run_round(current.weights, participants, key, current.is_evaluation, current._deadline):
+        for report in engine.run_round(
+            current.weights, participants, key, current.is_evaluation, current._deadline, current._poll_expiry
+        ):
             self._send_report(engine, current, participants, report)
             causes.update(report.outcome.causes[report.outcome.causes != ""].tolist())
         if current._has_shared_cores:

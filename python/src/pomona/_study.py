@@ -139,7 +139,7 @@ class Round:
 
     @property
     def is_expired(self) -> bool:
-        """Whether the deadline has passed or the agent has stopped. Further additions have no effect."""
+        """Whether the deadline has passed, the attempt has ended or the agent has stopped. Further additions have no effect."""
         return self._is_lost or time.monotonic() >= self._deadline
 
     def add_gradient(self, patient: Patient, gradient: Mapping[str, ArrayLike]) -> None:
@@ -209,6 +209,11 @@ class Round:
         if len(ledger_indexes):
             self._send_request(operation, ledger_indexes.astype("<u4").tobytes())
             self._added_indexes += ledger_indexes.tolist()
+
+    def _poll_expiry(self) -> bool:
+        """Ask the agent whether the attempt has ended early, with a report of no patients."""
+        self._send_request("add_failed")
+        return self.is_expired
 
     def _count_unfinished_patients(self) -> int:
         return len(self._ledger_indexes) - len(self._added_indexes)

@@ -65,7 +65,8 @@ func TestDeploymentOfFourthReleaseOpens(t *testing.T) {
 		t.Errorf("the account and the ledger give\n%s\nexpected the balances of the release", balances)
 	}
 
-	// The archive now has both releases' log.
+	// With an archived call, the archive has both releases' log, and a recent end.
+	cluster.createPolicy("after-upgrade")
 	cluster.restoreLedger()
 	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.workDirectory, "downloaded.safetensors")))
 	cluster.checkFourthReleaseState(truth, shareUnits)

@@ -139,7 +139,7 @@ class Round:
 
     @property
     def is_expired(self) -> bool:
-        """Whether the deadline has passed, the attempt has ended or the agent has stopped. Further additions have no effect."""
+        """Whether the deadline has passed, or the attempt or agent has ended. Further additions have no effect."""
         return self._is_lost or time.monotonic() >= self._deadline
 
     def add_gradient(self, patient: Patient, gradient: Mapping[str, ArrayLike]) -> None:

@@ -63,8 +63,5 @@ func TestLargeSelectionDependsOnNoShard(t *testing.T) {
 		selection.input.CloseFile()
 		omittedLines = selection.omitted.lines
 	})
-	if len(omittedLines) == 0 {
-		t.Fatal("no row is omitted: the bug is fixed, so make this the expected result and delete the known issue")
-	}
-	t.Skip("expected failure: the request lacks the row of the unavailable shard")
+	testutil.ExpectFailure(t, len(omittedLines) > 0, "the request lacks %d rows of the unavailable shard", len(omittedLines))
 }

@@ -252,8 +252,5 @@ func TestLateVectorJoinsTheLastSumOnASlowLink(t *testing.T) {
 		t.Fatalf("a vector with 5s left arrives %s after the deadline, expected it in the first sum", -timeLeft)
 	}
 	timeLeft := measureTimeLeft(4 * time.Second)
-	if timeLeft >= 0 {
-		t.Fatal("the vector arrives in time: if the bug is fixed, make this the expected result and delete the known issue")
-	}
-	t.Skipf("expected failure: a vector with 4s left arrives %s after the deadline, although linkTime is %s", -timeLeft, linkTime)
+	testutil.ExpectFailure(t, timeLeft < 0, "a vector with 4s left arrives %s after the deadline, although linkTime is %s", -timeLeft, linkTime)
 }

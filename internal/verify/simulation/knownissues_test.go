@@ -146,8 +146,5 @@ func TestHoldOfACrashedAggregatorEndsInTimeWithSlowSyncs(t *testing.T) {
 // This test shows an open bug, and is expected to fail: the expiry and the settlement are commits in sequence.
 func TestHoldOfACrashedAggregatorEndsInTimeWithAnySyncLatency(t *testing.T) {
 	duration := measureHoldDuration(t, 15*time.Second)
-	if duration <= time.Minute {
-		t.Fatalf("the hold lasted %s: the bug is fixed, so make this the expected result and delete the known issue", duration)
-	}
-	t.Skipf("expected failure: the hold lasted %s of simulated time with syncs of 15 s", duration)
+	testutil.ExpectFailure(t, duration > time.Minute, "the hold lasted %s of simulated time with syncs of 15 s", duration)
 }

@@ -42,6 +42,16 @@ func RequireErrorText(t testing.TB, err error, expectedText string) {
 	}
 }
 
+// ExpectFailure ends the test of an open bug. It skips the test while hasFailed, and otherwise fails it, so that a fix cannot
+// leave the bug among the README's known issues.
+func ExpectFailure(t testing.TB, hasFailed bool, format string, arguments ...any) {
+	t.Helper()
+	if !hasFailed {
+		t.Fatalf("the bug is fixed, so make this the expected result and delete the known issue: "+format, arguments...)
+	}
+	t.Skipf("expected failure: "+format, arguments...)
+}
+
 // WaitUntil polls isMet, and ends the test if it is still false after waitTimeout.
 func WaitUntil(t testing.TB, condition string, isMet func() bool) {
 	t.Helper()

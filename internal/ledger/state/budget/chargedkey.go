@@ -24,7 +24,7 @@ func (shard *Shard) updateChargedKeys(command *statev1.Settle, decisions []*stat
 	added := &statev1.ChargedKeysRecord{DecisionGroup: command.DecisionGroup, EndPosition: endPosition}
 	for _, decision := range decisions {
 		if held := shard.holds.Get(makeHoldKey(command.DecisionGroup, decision.Sequence)); len(decision.CostUnits) > 0 && held != nil &&
-			len(held.record.TransactionDigest) > 0 {
+			len(held.record.TransactionDigest) == TransactionDigestSize {
 			added.Sequences, added.Digests = append(added.Sequences, decision.Sequence), append(added.Digests, held.record.TransactionDigest...)
 		}
 	}

@@ -27,6 +27,10 @@ type PriorSpendReview struct {
 	// UnmigratedCount is the number of patients that the upgrade to cluster version 4 has yet to convert. The other fields
 	// are complete only if it is zero.
 	UnmigratedCount int
+	// UnrestatedCount is the number of persons who are denied until their prior spend of version 1 is restated, or confirmed
+	// with [Ledger.ConfirmPriorSpend]. UnrestatedCountsByHospital says whom they await. The empty name is the operator.
+	UnrestatedCount            int
+	UnrestatedCountsByHospital map[string]int
 }
 
 // ReviewPriorSpend counts the persons whose prior spend may need a correction, and lists at most maxPersonCount of them.
@@ -36,7 +40,7 @@ func (ledger *Ledger) ReviewPriorSpend(ctx context.Context, maxPersonCount int) 
 	if err != nil {
 		return nil, err
 	}
-	review := &PriorSpendReview{}
+	review := &PriorSpendReview{UnrestatedCountsByHospital: map[string]int{}}
 	for shard := range layout.GetShardCount() {
 		for request := (&pomonav1.ListPriorSpendReviewsRequest{Shard: shard}); ; {
 			page, err := ledger.ListPriorSpendReviews(ctx, request)
@@ -51,6 +55,10 @@ func (ledger *Ledger) ReviewPriorSpend(ctx context.Context, maxPersonCount int) 
 			review.UnboundedCount += int(page.UnboundedCount)
 			review.MayRepeatCount += int(page.MayRepeatCount)
 			review.UnmigratedCount += int(page.UnmigratedCount)
+			review.UnrestatedCount += int(page.UnrestatedCount)
+			for _, count := range page.UnrestatedCounts {
+				review.UnrestatedCountsByHospital[count.Hospital] += int(count.PatientCount)
+			}
 			break
 		}
 	}

@@ -27,7 +27,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Showing a depleted cohort](depleted-cohorts.md)
 - [Prior spend in later enrollments](later-prior-spend.md)
 - [Prior spend as entries with IDs](prior-spend-entries.md)
-- [Why a prior spend of version 1 stays a limit](first-version-prior-spend.md)
+- [Prior spend of version 1](first-version-prior-spend.md)
 - [Merging two tokens of one person](merging-patients.md)
 - [Hospitals' own accounts](hospital-accounts.md)
 - [A strict account pays only for masked updates](unmasked-holds.md)

@@ -136,3 +136,20 @@ func TestReleasedDataDirectoryMigrates(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyPatientsOfTheFirstReleaseAwaitARestatement(t *testing.T) {
+	t.Parallel()
+	for name, expectedCount := range map[string]uint32{
+		"release-1.zip": patientCount + 1, "release-2-killed.zip": 0, "release-3-killed.zip": 0, "release-4-killed.zip": 0,
+	} {
+		t.Run(name, func(t *testing.T) {
+			stored := openStoredLedger(t, filepath.Join("testdata", name))
+			expectedUnits := slices.Clone(stored.listRemainingUnits())
+			stored.machines[sharding.MakeShardID(0)].Apply(statestore.Marshal(&statev1.VersionCommand{EnterVersion: clusterversion.Fifth}))
+			checkEqual(t, "unrestated_count", stored.listReviews().UnrestatedCount, expectedCount)
+			protocol := coordinator.NewProtocol(stored, sharding.Layout{ShardCount: 1, DecisionGroupCount: 1})
+			testutil.RequireNoError(t, protocol.ConfirmPriorSpend(t.Context(), &statev1.ConfirmPriorSpend{All: true}))
+			checkEqual(t, "remaining_units after the confirmation", stored.listRemainingUnits(), expectedUnits)
+		})
+	}
+}

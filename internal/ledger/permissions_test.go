@@ -46,6 +46,7 @@ var expectedRolesByMethod = map[protoreflect.Name]string{
 	"MergePatients":         "operator",
 	"GetPriorSpend":         "operator auditor",
 	"CorrectPriorSpend":     "operator",
+	"ConfirmPriorSpend":     "operator",
 	"ListPriorSpendReviews": "operator auditor",
 	"GetBudget":             "operator auditor hospital",
 	"ListBudgets":           "operator auditor",

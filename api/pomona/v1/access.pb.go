@@ -24,13 +24,14 @@ const (
 type AccessKind int32
 
 const (
-	AccessKind_ACCESS_KIND_UNSPECIFIED            AccessKind = 0
-	AccessKind_ACCESS_KIND_ENROLLMENT             AccessKind = 1
-	AccessKind_ACCESS_KIND_WITHDRAWAL             AccessKind = 2
-	AccessKind_ACCESS_KIND_STATEMENT_READ         AccessKind = 3
-	AccessKind_ACCESS_KIND_DIRECT_TRANSACTION     AccessKind = 4
-	AccessKind_ACCESS_KIND_MERGE                  AccessKind = 5
-	AccessKind_ACCESS_KIND_PRIOR_SPEND_CORRECTION AccessKind = 6
+	AccessKind_ACCESS_KIND_UNSPECIFIED              AccessKind = 0
+	AccessKind_ACCESS_KIND_ENROLLMENT               AccessKind = 1
+	AccessKind_ACCESS_KIND_WITHDRAWAL               AccessKind = 2
+	AccessKind_ACCESS_KIND_STATEMENT_READ           AccessKind = 3
+	AccessKind_ACCESS_KIND_DIRECT_TRANSACTION       AccessKind = 4
+	AccessKind_ACCESS_KIND_MERGE                    AccessKind = 5
+	AccessKind_ACCESS_KIND_PRIOR_SPEND_CORRECTION   AccessKind = 6
+	AccessKind_ACCESS_KIND_PRIOR_SPEND_CONFIRMATION AccessKind = 7
 )
 
 // Enum value maps for AccessKind.
@@ -43,15 +44,17 @@ var (
 		4: "ACCESS_KIND_DIRECT_TRANSACTION",
 		5: "ACCESS_KIND_MERGE",
 		6: "ACCESS_KIND_PRIOR_SPEND_CORRECTION",
+		7: "ACCESS_KIND_PRIOR_SPEND_CONFIRMATION",
 	}
 	AccessKind_value = map[string]int32{
-		"ACCESS_KIND_UNSPECIFIED":            0,
-		"ACCESS_KIND_ENROLLMENT":             1,
-		"ACCESS_KIND_WITHDRAWAL":             2,
-		"ACCESS_KIND_STATEMENT_READ":         3,
-		"ACCESS_KIND_DIRECT_TRANSACTION":     4,
-		"ACCESS_KIND_MERGE":                  5,
-		"ACCESS_KIND_PRIOR_SPEND_CORRECTION": 6,
+		"ACCESS_KIND_UNSPECIFIED":              0,
+		"ACCESS_KIND_ENROLLMENT":               1,
+		"ACCESS_KIND_WITHDRAWAL":               2,
+		"ACCESS_KIND_STATEMENT_READ":           3,
+		"ACCESS_KIND_DIRECT_TRANSACTION":       4,
+		"ACCESS_KIND_MERGE":                    5,
+		"ACCESS_KIND_PRIOR_SPEND_CORRECTION":   6,
+		"ACCESS_KIND_PRIOR_SPEND_CONFIRMATION": 7,
 	}
 )
 
@@ -452,7 +455,7 @@ const file_pomona_v1_access_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor\x12\x1d\n" +
 	"\n" +
-	"end_cursor\x18\x03 \x01(\fR\tendCursor*\xe4\x01\n" +
+	"end_cursor\x18\x03 \x01(\fR\tendCursor*\x8e\x02\n" +
 	"\n" +
 	"AccessKind\x12\x1b\n" +
 	"\x17ACCESS_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
@@ -461,7 +464,8 @@ const file_pomona_v1_access_proto_rawDesc = "" +
 	"\x1aACCESS_KIND_STATEMENT_READ\x10\x03\x12\"\n" +
 	"\x1eACCESS_KIND_DIRECT_TRANSACTION\x10\x04\x12\x15\n" +
 	"\x11ACCESS_KIND_MERGE\x10\x05\x12&\n" +
-	"\"ACCESS_KIND_PRIOR_SPEND_CORRECTION\x10\x06B<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
+	"\"ACCESS_KIND_PRIOR_SPEND_CORRECTION\x10\x06\x12(\n" +
+	"$ACCESS_KIND_PRIOR_SPEND_CONFIRMATION\x10\aB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
 var (
 	file_pomona_v1_access_proto_rawDescOnce sync.Once

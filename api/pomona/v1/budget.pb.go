@@ -1053,6 +1053,9 @@ type GetBudgetResponse struct {
 	ExcessPriorSpendUnits uint64 `protobuf:"varint,10,opt,name=excess_prior_spend_units,json=excessPriorSpendUnits,proto3" json:"excess_prior_spend_units,omitempty"`
 	// See EnrollPatientsResponse.unbounded_positions.
 	PriorSpendUnbounded bool `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
+	// The person is denied until prior spend of version 1 is restated or confirmed.
+	// The remainder is in reserved_units meanwhile.
+	PriorSpendUnrestated bool `protobuf:"varint,12,opt,name=prior_spend_unrestated,json=priorSpendUnrestated,proto3" json:"prior_spend_unrestated,omitempty"`
 	// Set for a merged token. The other fields then describe the whole person.
 	Merge         *MergeSummary `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1148,6 +1151,13 @@ func (x *GetBudgetResponse) GetExcessPriorSpendUnits() uint64 {
 func (x *GetBudgetResponse) GetPriorSpendUnbounded() bool {
 	if x != nil {
 		return x.PriorSpendUnbounded
+	}
+	return false
+}
+
+func (x *GetBudgetResponse) GetPriorSpendUnrestated() bool {
+	if x != nil {
+		return x.PriorSpendUnrestated
 	}
 	return false
 }
@@ -2827,7 +2837,7 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\x17WithdrawConsentResponse\"U\n" +
 	"\x10GetBudgetRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
-	"\x11include_statement\x18\x02 \x01(\bR\x10includeStatement\"\xd6\x03\n" +
+	"\x11include_statement\x18\x02 \x01(\bR\x10includeStatement\"\x8c\x04\n" +
 	"\x11GetBudgetResponse\x12)\n" +
 	"\x06policy\x18\x01 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fcommitted_units\x18\x02 \x01(\x04R\x0ecommittedUnits\x12%\n" +
@@ -2838,7 +2848,8 @@ const file_pomona_v1_budget_proto_rawDesc = "" +
 	"\tstatement\x18\a \x01(\v2\x14.pomona.v1.StatementR\tstatement\x127\n" +
 	"\x18excess_prior_spend_units\x18\n" +
 	" \x01(\x04R\x15excessPriorSpendUnits\x122\n" +
-	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\x12-\n" +
+	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\x124\n" +
+	"\x16prior_spend_unrestated\x18\f \x01(\bR\x14priorSpendUnrestated\x12-\n" +
 	"\x05merge\x182 \x01(\v2\x17.pomona.v1.MergeSummaryR\x05merge\"\xaa\x02\n" +
 	"\fMergeSummary\x12\x1f\n" +
 	"\vtoken_count\x18\x01 \x01(\rR\n" +

@@ -24,7 +24,7 @@ var File_pomona_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/bundle.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x17pomona/v1/project.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x17pomona/v1/staging.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\x87(\n" +
+	"\x16pomona/v1/ledger.proto\x12\tpomona.v1\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x17pomona/v1/archive.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/bundle.proto\x1a\x16pomona/v1/health.proto\x1a\x18pomona/v1/location.proto\x1a\x18pomona/v1/manifest.proto\x1a\x15pomona/v1/merge.proto\x1a\x14pomona/v1/node.proto\x1a\x1apomona/v1/priorspend.proto\x1a\x17pomona/v1/project.proto\x1a\x14pomona/v1/read.proto\x1a\x15pomona/v1/round.proto\x1a\x17pomona/v1/staging.proto\x1a\x16pomona/v1/status.proto\x1a\x15pomona/v1/study.proto2\xe7(\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetLayout\x12\x1b.pomona.v1.GetLayoutRequest\x1a\x1c.pomona.v1.GetLayoutResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.pomona.v1.GetStatusRequest\x1a\x1c.pomona.v1.GetStatusResponse\x12O\n" +
@@ -45,7 +45,8 @@ const file_pomona_v1_ledger_proto_rawDesc = "" +
 	"\x10WithdrawPatients\x12\".pomona.v1.WithdrawPatientsRequest\x1a#.pomona.v1.WithdrawPatientsResponse\x12R\n" +
 	"\rMergePatients\x12\x1f.pomona.v1.MergePatientsRequest\x1a .pomona.v1.MergePatientsResponse\x12R\n" +
 	"\rGetPriorSpend\x12\x1f.pomona.v1.GetPriorSpendRequest\x1a .pomona.v1.GetPriorSpendResponse\x12^\n" +
-	"\x11CorrectPriorSpend\x12#.pomona.v1.CorrectPriorSpendRequest\x1a$.pomona.v1.CorrectPriorSpendResponse\x12j\n" +
+	"\x11CorrectPriorSpend\x12#.pomona.v1.CorrectPriorSpendRequest\x1a$.pomona.v1.CorrectPriorSpendResponse\x12^\n" +
+	"\x11ConfirmPriorSpend\x12#.pomona.v1.ConfirmPriorSpendRequest\x1a$.pomona.v1.ConfirmPriorSpendResponse\x12j\n" +
 	"\x15ListPriorSpendReviews\x12'.pomona.v1.ListPriorSpendReviewsRequest\x1a(.pomona.v1.ListPriorSpendReviewsResponse\x12F\n" +
 	"\tGetBudget\x12\x1b.pomona.v1.GetBudgetRequest\x1a\x1c.pomona.v1.GetBudgetResponse\x12L\n" +
 	"\vListBudgets\x12\x1d.pomona.v1.ListBudgetsRequest\x1a\x1e.pomona.v1.ListBudgetsResponse\x12d\n" +
@@ -114,109 +115,111 @@ var file_pomona_v1_ledger_proto_goTypes = []any{
 	(*MergePatientsRequest)(nil),          // 16: pomona.v1.MergePatientsRequest
 	(*GetPriorSpendRequest)(nil),          // 17: pomona.v1.GetPriorSpendRequest
 	(*CorrectPriorSpendRequest)(nil),      // 18: pomona.v1.CorrectPriorSpendRequest
-	(*ListPriorSpendReviewsRequest)(nil),  // 19: pomona.v1.ListPriorSpendReviewsRequest
-	(*GetBudgetRequest)(nil),              // 20: pomona.v1.GetBudgetRequest
-	(*ListBudgetsRequest)(nil),            // 21: pomona.v1.ListBudgetsRequest
-	(*ListHospitalBudgetsRequest)(nil),    // 22: pomona.v1.ListHospitalBudgetsRequest
-	(*GetPatientPoliciesRequest)(nil),     // 23: pomona.v1.GetPatientPoliciesRequest
-	(*GetUploadChargeRequest)(nil),        // 24: pomona.v1.GetUploadChargeRequest
-	(*GetAllowanceHistogramRequest)(nil),  // 25: pomona.v1.GetAllowanceHistogramRequest
-	(*GetEnrollmentRequest)(nil),          // 26: pomona.v1.GetEnrollmentRequest
-	(*ReserveBudgetRequest)(nil),          // 27: pomona.v1.ReserveBudgetRequest
-	(*CommitBudgetRequest)(nil),           // 28: pomona.v1.CommitBudgetRequest
-	(*BatchTransactionsRequest)(nil),      // 29: pomona.v1.BatchTransactionsRequest
-	(*ReleaseBudgetRequest)(nil),          // 30: pomona.v1.ReleaseBudgetRequest
-	(*GetTransactionRequest)(nil),         // 31: pomona.v1.GetTransactionRequest
-	(*CreateProjectRequest)(nil),          // 32: pomona.v1.CreateProjectRequest
-	(*UpdateProjectRequest)(nil),          // 33: pomona.v1.UpdateProjectRequest
-	(*ListProjectsRequest)(nil),           // 34: pomona.v1.ListProjectsRequest
-	(*GetProjectRequest)(nil),             // 35: pomona.v1.GetProjectRequest
-	(*CreateStudyRequest)(nil),            // 36: pomona.v1.CreateStudyRequest
-	(*StageInitialWeightsRequest)(nil),    // 37: pomona.v1.StageInitialWeightsRequest
-	(*GetStudyRequest)(nil),               // 38: pomona.v1.GetStudyRequest
-	(*GetBundleRequest)(nil),              // 39: pomona.v1.GetBundleRequest
-	(*LocateStudiesRequest)(nil),          // 40: pomona.v1.LocateStudiesRequest
-	(*ListStudiesRequest)(nil),            // 41: pomona.v1.ListStudiesRequest
-	(*SetStudyStateRequest)(nil),          // 42: pomona.v1.SetStudyStateRequest
-	(*UpdateStudyRequest)(nil),            // 43: pomona.v1.UpdateStudyRequest
-	(*ListAttemptsRequest)(nil),           // 44: pomona.v1.ListAttemptsRequest
-	(*GetModelRequest)(nil),               // 45: pomona.v1.GetModelRequest
-	(*BatchReadsRequest)(nil),             // 46: pomona.v1.BatchReadsRequest
-	(*ListModelsRequest)(nil),             // 47: pomona.v1.ListModelsRequest
-	(*PinModelRequest)(nil),               // 48: pomona.v1.PinModelRequest
-	(*ListAuditRecordsRequest)(nil),       // 49: pomona.v1.ListAuditRecordsRequest
-	(*ListAccessRecordsRequest)(nil),      // 50: pomona.v1.ListAccessRecordsRequest
-	(*GetReceiptRequest)(nil),             // 51: pomona.v1.GetReceiptRequest
-	(*RenewLeaseRequest)(nil),             // 52: pomona.v1.RenewLeaseRequest
-	(*OpenAttemptRequest)(nil),            // 53: pomona.v1.OpenAttemptRequest
-	(*ReserveAttemptRequest)(nil),         // 54: pomona.v1.ReserveAttemptRequest
-	(*AbortAttemptRequest)(nil),           // 55: pomona.v1.AbortAttemptRequest
-	(*StageRoundValueRequest)(nil),        // 56: pomona.v1.StageRoundValueRequest
-	(*CommitAttemptRequest)(nil),          // 57: pomona.v1.CommitAttemptRequest
-	(*GetCommittedRoundRequest)(nil),      // 58: pomona.v1.GetCommittedRoundRequest
-	(*ReleaseModelRequest)(nil),           // 59: pomona.v1.ReleaseModelRequest
-	(*FailRoundRequest)(nil),              // 60: pomona.v1.FailRoundRequest
-	(*GetLayoutResponse)(nil),             // 61: pomona.v1.GetLayoutResponse
-	(*GetStatusResponse)(nil),             // 62: pomona.v1.GetStatusResponse
-	(*GetReadinessResponse)(nil),          // 63: pomona.v1.GetReadinessResponse
-	(*UpdateNodesResponse)(nil),           // 64: pomona.v1.UpdateNodesResponse
-	(*AddDecisionGroupsResponse)(nil),     // 65: pomona.v1.AddDecisionGroupsResponse
-	(*ExcuseNodeResponse)(nil),            // 66: pomona.v1.ExcuseNodeResponse
-	(*UpdateArchiveResponse)(nil),         // 67: pomona.v1.UpdateArchiveResponse
-	(*GetManifestResponse)(nil),           // 68: pomona.v1.GetManifestResponse
-	(*PublishManifestResponse)(nil),       // 69: pomona.v1.PublishManifestResponse
-	(*CreatePolicyResponse)(nil),          // 70: pomona.v1.CreatePolicyResponse
-	(*UpdatePolicyResponse)(nil),          // 71: pomona.v1.UpdatePolicyResponse
-	(*ListPoliciesResponse)(nil),          // 72: pomona.v1.ListPoliciesResponse
-	(*EnrollPatientsResponse)(nil),        // 73: pomona.v1.EnrollPatientsResponse
-	(*ResolvePatientsResponse)(nil),       // 74: pomona.v1.ResolvePatientsResponse
-	(*WithdrawConsentResponse)(nil),       // 75: pomona.v1.WithdrawConsentResponse
-	(*WithdrawPatientsResponse)(nil),      // 76: pomona.v1.WithdrawPatientsResponse
-	(*MergePatientsResponse)(nil),         // 77: pomona.v1.MergePatientsResponse
-	(*GetPriorSpendResponse)(nil),         // 78: pomona.v1.GetPriorSpendResponse
-	(*CorrectPriorSpendResponse)(nil),     // 79: pomona.v1.CorrectPriorSpendResponse
-	(*ListPriorSpendReviewsResponse)(nil), // 80: pomona.v1.ListPriorSpendReviewsResponse
-	(*GetBudgetResponse)(nil),             // 81: pomona.v1.GetBudgetResponse
-	(*ListBudgetsResponse)(nil),           // 82: pomona.v1.ListBudgetsResponse
-	(*ListHospitalBudgetsResponse)(nil),   // 83: pomona.v1.ListHospitalBudgetsResponse
-	(*GetPatientPoliciesResponse)(nil),    // 84: pomona.v1.GetPatientPoliciesResponse
-	(*GetUploadChargeResponse)(nil),       // 85: pomona.v1.GetUploadChargeResponse
-	(*GetAllowanceHistogramResponse)(nil), // 86: pomona.v1.GetAllowanceHistogramResponse
-	(*GetEnrollmentResponse)(nil),         // 87: pomona.v1.GetEnrollmentResponse
-	(*ReserveBudgetResponse)(nil),         // 88: pomona.v1.ReserveBudgetResponse
-	(*CommitBudgetResponse)(nil),          // 89: pomona.v1.CommitBudgetResponse
-	(*BatchTransactionsResponse)(nil),     // 90: pomona.v1.BatchTransactionsResponse
-	(*ReleaseBudgetResponse)(nil),         // 91: pomona.v1.ReleaseBudgetResponse
-	(*GetTransactionResponse)(nil),        // 92: pomona.v1.GetTransactionResponse
-	(*CreateProjectResponse)(nil),         // 93: pomona.v1.CreateProjectResponse
-	(*UpdateProjectResponse)(nil),         // 94: pomona.v1.UpdateProjectResponse
-	(*ListProjectsResponse)(nil),          // 95: pomona.v1.ListProjectsResponse
-	(*GetProjectResponse)(nil),            // 96: pomona.v1.GetProjectResponse
-	(*CreateStudyResponse)(nil),           // 97: pomona.v1.CreateStudyResponse
-	(*StageInitialWeightsResponse)(nil),   // 98: pomona.v1.StageInitialWeightsResponse
-	(*GetStudyResponse)(nil),              // 99: pomona.v1.GetStudyResponse
-	(*GetBundleResponse)(nil),             // 100: pomona.v1.GetBundleResponse
-	(*LocateStudiesResponse)(nil),         // 101: pomona.v1.LocateStudiesResponse
-	(*ListStudiesResponse)(nil),           // 102: pomona.v1.ListStudiesResponse
-	(*SetStudyStateResponse)(nil),         // 103: pomona.v1.SetStudyStateResponse
-	(*UpdateStudyResponse)(nil),           // 104: pomona.v1.UpdateStudyResponse
-	(*ListAttemptsResponse)(nil),          // 105: pomona.v1.ListAttemptsResponse
-	(*GetModelResponse)(nil),              // 106: pomona.v1.GetModelResponse
-	(*BatchReadsResponse)(nil),            // 107: pomona.v1.BatchReadsResponse
-	(*ListModelsResponse)(nil),            // 108: pomona.v1.ListModelsResponse
-	(*PinModelResponse)(nil),              // 109: pomona.v1.PinModelResponse
-	(*ListAuditRecordsResponse)(nil),      // 110: pomona.v1.ListAuditRecordsResponse
-	(*ListAccessRecordsResponse)(nil),     // 111: pomona.v1.ListAccessRecordsResponse
-	(*GetReceiptResponse)(nil),            // 112: pomona.v1.GetReceiptResponse
-	(*RenewLeaseResponse)(nil),            // 113: pomona.v1.RenewLeaseResponse
-	(*OpenAttemptResponse)(nil),           // 114: pomona.v1.OpenAttemptResponse
-	(*ReserveAttemptResponse)(nil),        // 115: pomona.v1.ReserveAttemptResponse
-	(*AbortAttemptResponse)(nil),          // 116: pomona.v1.AbortAttemptResponse
-	(*StageRoundValueResponse)(nil),       // 117: pomona.v1.StageRoundValueResponse
-	(*CommitAttemptResponse)(nil),         // 118: pomona.v1.CommitAttemptResponse
-	(*GetCommittedRoundResponse)(nil),     // 119: pomona.v1.GetCommittedRoundResponse
-	(*ReleaseModelResponse)(nil),          // 120: pomona.v1.ReleaseModelResponse
-	(*FailRoundResponse)(nil),             // 121: pomona.v1.FailRoundResponse
+	(*ConfirmPriorSpendRequest)(nil),      // 19: pomona.v1.ConfirmPriorSpendRequest
+	(*ListPriorSpendReviewsRequest)(nil),  // 20: pomona.v1.ListPriorSpendReviewsRequest
+	(*GetBudgetRequest)(nil),              // 21: pomona.v1.GetBudgetRequest
+	(*ListBudgetsRequest)(nil),            // 22: pomona.v1.ListBudgetsRequest
+	(*ListHospitalBudgetsRequest)(nil),    // 23: pomona.v1.ListHospitalBudgetsRequest
+	(*GetPatientPoliciesRequest)(nil),     // 24: pomona.v1.GetPatientPoliciesRequest
+	(*GetUploadChargeRequest)(nil),        // 25: pomona.v1.GetUploadChargeRequest
+	(*GetAllowanceHistogramRequest)(nil),  // 26: pomona.v1.GetAllowanceHistogramRequest
+	(*GetEnrollmentRequest)(nil),          // 27: pomona.v1.GetEnrollmentRequest
+	(*ReserveBudgetRequest)(nil),          // 28: pomona.v1.ReserveBudgetRequest
+	(*CommitBudgetRequest)(nil),           // 29: pomona.v1.CommitBudgetRequest
+	(*BatchTransactionsRequest)(nil),      // 30: pomona.v1.BatchTransactionsRequest
+	(*ReleaseBudgetRequest)(nil),          // 31: pomona.v1.ReleaseBudgetRequest
+	(*GetTransactionRequest)(nil),         // 32: pomona.v1.GetTransactionRequest
+	(*CreateProjectRequest)(nil),          // 33: pomona.v1.CreateProjectRequest
+	(*UpdateProjectRequest)(nil),          // 34: pomona.v1.UpdateProjectRequest
+	(*ListProjectsRequest)(nil),           // 35: pomona.v1.ListProjectsRequest
+	(*GetProjectRequest)(nil),             // 36: pomona.v1.GetProjectRequest
+	(*CreateStudyRequest)(nil),            // 37: pomona.v1.CreateStudyRequest
+	(*StageInitialWeightsRequest)(nil),    // 38: pomona.v1.StageInitialWeightsRequest
+	(*GetStudyRequest)(nil),               // 39: pomona.v1.GetStudyRequest
+	(*GetBundleRequest)(nil),              // 40: pomona.v1.GetBundleRequest
+	(*LocateStudiesRequest)(nil),          // 41: pomona.v1.LocateStudiesRequest
+	(*ListStudiesRequest)(nil),            // 42: pomona.v1.ListStudiesRequest
+	(*SetStudyStateRequest)(nil),          // 43: pomona.v1.SetStudyStateRequest
+	(*UpdateStudyRequest)(nil),            // 44: pomona.v1.UpdateStudyRequest
+	(*ListAttemptsRequest)(nil),           // 45: pomona.v1.ListAttemptsRequest
+	(*GetModelRequest)(nil),               // 46: pomona.v1.GetModelRequest
+	(*BatchReadsRequest)(nil),             // 47: pomona.v1.BatchReadsRequest
+	(*ListModelsRequest)(nil),             // 48: pomona.v1.ListModelsRequest
+	(*PinModelRequest)(nil),               // 49: pomona.v1.PinModelRequest
+	(*ListAuditRecordsRequest)(nil),       // 50: pomona.v1.ListAuditRecordsRequest
+	(*ListAccessRecordsRequest)(nil),      // 51: pomona.v1.ListAccessRecordsRequest
+	(*GetReceiptRequest)(nil),             // 52: pomona.v1.GetReceiptRequest
+	(*RenewLeaseRequest)(nil),             // 53: pomona.v1.RenewLeaseRequest
+	(*OpenAttemptRequest)(nil),            // 54: pomona.v1.OpenAttemptRequest
+	(*ReserveAttemptRequest)(nil),         // 55: pomona.v1.ReserveAttemptRequest
+	(*AbortAttemptRequest)(nil),           // 56: pomona.v1.AbortAttemptRequest
+	(*StageRoundValueRequest)(nil),        // 57: pomona.v1.StageRoundValueRequest
+	(*CommitAttemptRequest)(nil),          // 58: pomona.v1.CommitAttemptRequest
+	(*GetCommittedRoundRequest)(nil),      // 59: pomona.v1.GetCommittedRoundRequest
+	(*ReleaseModelRequest)(nil),           // 60: pomona.v1.ReleaseModelRequest
+	(*FailRoundRequest)(nil),              // 61: pomona.v1.FailRoundRequest
+	(*GetLayoutResponse)(nil),             // 62: pomona.v1.GetLayoutResponse
+	(*GetStatusResponse)(nil),             // 63: pomona.v1.GetStatusResponse
+	(*GetReadinessResponse)(nil),          // 64: pomona.v1.GetReadinessResponse
+	(*UpdateNodesResponse)(nil),           // 65: pomona.v1.UpdateNodesResponse
+	(*AddDecisionGroupsResponse)(nil),     // 66: pomona.v1.AddDecisionGroupsResponse
+	(*ExcuseNodeResponse)(nil),            // 67: pomona.v1.ExcuseNodeResponse
+	(*UpdateArchiveResponse)(nil),         // 68: pomona.v1.UpdateArchiveResponse
+	(*GetManifestResponse)(nil),           // 69: pomona.v1.GetManifestResponse
+	(*PublishManifestResponse)(nil),       // 70: pomona.v1.PublishManifestResponse
+	(*CreatePolicyResponse)(nil),          // 71: pomona.v1.CreatePolicyResponse
+	(*UpdatePolicyResponse)(nil),          // 72: pomona.v1.UpdatePolicyResponse
+	(*ListPoliciesResponse)(nil),          // 73: pomona.v1.ListPoliciesResponse
+	(*EnrollPatientsResponse)(nil),        // 74: pomona.v1.EnrollPatientsResponse
+	(*ResolvePatientsResponse)(nil),       // 75: pomona.v1.ResolvePatientsResponse
+	(*WithdrawConsentResponse)(nil),       // 76: pomona.v1.WithdrawConsentResponse
+	(*WithdrawPatientsResponse)(nil),      // 77: pomona.v1.WithdrawPatientsResponse
+	(*MergePatientsResponse)(nil),         // 78: pomona.v1.MergePatientsResponse
+	(*GetPriorSpendResponse)(nil),         // 79: pomona.v1.GetPriorSpendResponse
+	(*CorrectPriorSpendResponse)(nil),     // 80: pomona.v1.CorrectPriorSpendResponse
+	(*ConfirmPriorSpendResponse)(nil),     // 81: pomona.v1.ConfirmPriorSpendResponse
+	(*ListPriorSpendReviewsResponse)(nil), // 82: pomona.v1.ListPriorSpendReviewsResponse
+	(*GetBudgetResponse)(nil),             // 83: pomona.v1.GetBudgetResponse
+	(*ListBudgetsResponse)(nil),           // 84: pomona.v1.ListBudgetsResponse
+	(*ListHospitalBudgetsResponse)(nil),   // 85: pomona.v1.ListHospitalBudgetsResponse
+	(*GetPatientPoliciesResponse)(nil),    // 86: pomona.v1.GetPatientPoliciesResponse
+	(*GetUploadChargeResponse)(nil),       // 87: pomona.v1.GetUploadChargeResponse
+	(*GetAllowanceHistogramResponse)(nil), // 88: pomona.v1.GetAllowanceHistogramResponse
+	(*GetEnrollmentResponse)(nil),         // 89: pomona.v1.GetEnrollmentResponse
+	(*ReserveBudgetResponse)(nil),         // 90: pomona.v1.ReserveBudgetResponse
+	(*CommitBudgetResponse)(nil),          // 91: pomona.v1.CommitBudgetResponse
+	(*BatchTransactionsResponse)(nil),     // 92: pomona.v1.BatchTransactionsResponse
+	(*ReleaseBudgetResponse)(nil),         // 93: pomona.v1.ReleaseBudgetResponse
+	(*GetTransactionResponse)(nil),        // 94: pomona.v1.GetTransactionResponse
+	(*CreateProjectResponse)(nil),         // 95: pomona.v1.CreateProjectResponse
+	(*UpdateProjectResponse)(nil),         // 96: pomona.v1.UpdateProjectResponse
+	(*ListProjectsResponse)(nil),          // 97: pomona.v1.ListProjectsResponse
+	(*GetProjectResponse)(nil),            // 98: pomona.v1.GetProjectResponse
+	(*CreateStudyResponse)(nil),           // 99: pomona.v1.CreateStudyResponse
+	(*StageInitialWeightsResponse)(nil),   // 100: pomona.v1.StageInitialWeightsResponse
+	(*GetStudyResponse)(nil),              // 101: pomona.v1.GetStudyResponse
+	(*GetBundleResponse)(nil),             // 102: pomona.v1.GetBundleResponse
+	(*LocateStudiesResponse)(nil),         // 103: pomona.v1.LocateStudiesResponse
+	(*ListStudiesResponse)(nil),           // 104: pomona.v1.ListStudiesResponse
+	(*SetStudyStateResponse)(nil),         // 105: pomona.v1.SetStudyStateResponse
+	(*UpdateStudyResponse)(nil),           // 106: pomona.v1.UpdateStudyResponse
+	(*ListAttemptsResponse)(nil),          // 107: pomona.v1.ListAttemptsResponse
+	(*GetModelResponse)(nil),              // 108: pomona.v1.GetModelResponse
+	(*BatchReadsResponse)(nil),            // 109: pomona.v1.BatchReadsResponse
+	(*ListModelsResponse)(nil),            // 110: pomona.v1.ListModelsResponse
+	(*PinModelResponse)(nil),              // 111: pomona.v1.PinModelResponse
+	(*ListAuditRecordsResponse)(nil),      // 112: pomona.v1.ListAuditRecordsResponse
+	(*ListAccessRecordsResponse)(nil),     // 113: pomona.v1.ListAccessRecordsResponse
+	(*GetReceiptResponse)(nil),            // 114: pomona.v1.GetReceiptResponse
+	(*RenewLeaseResponse)(nil),            // 115: pomona.v1.RenewLeaseResponse
+	(*OpenAttemptResponse)(nil),           // 116: pomona.v1.OpenAttemptResponse
+	(*ReserveAttemptResponse)(nil),        // 117: pomona.v1.ReserveAttemptResponse
+	(*AbortAttemptResponse)(nil),          // 118: pomona.v1.AbortAttemptResponse
+	(*StageRoundValueResponse)(nil),       // 119: pomona.v1.StageRoundValueResponse
+	(*CommitAttemptResponse)(nil),         // 120: pomona.v1.CommitAttemptResponse
+	(*GetCommittedRoundResponse)(nil),     // 121: pomona.v1.GetCommittedRoundResponse
+	(*ReleaseModelResponse)(nil),          // 122: pomona.v1.ReleaseModelResponse
+	(*FailRoundResponse)(nil),             // 123: pomona.v1.FailRoundResponse
 }
 var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	0,   // 0: pomona.v1.LedgerService.GetLayout:input_type -> pomona.v1.GetLayoutRequest
@@ -238,111 +241,113 @@ var file_pomona_v1_ledger_proto_depIdxs = []int32{
 	16,  // 16: pomona.v1.LedgerService.MergePatients:input_type -> pomona.v1.MergePatientsRequest
 	17,  // 17: pomona.v1.LedgerService.GetPriorSpend:input_type -> pomona.v1.GetPriorSpendRequest
 	18,  // 18: pomona.v1.LedgerService.CorrectPriorSpend:input_type -> pomona.v1.CorrectPriorSpendRequest
-	19,  // 19: pomona.v1.LedgerService.ListPriorSpendReviews:input_type -> pomona.v1.ListPriorSpendReviewsRequest
-	20,  // 20: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
-	21,  // 21: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
-	22,  // 22: pomona.v1.LedgerService.ListHospitalBudgets:input_type -> pomona.v1.ListHospitalBudgetsRequest
-	23,  // 23: pomona.v1.LedgerService.GetPatientPolicies:input_type -> pomona.v1.GetPatientPoliciesRequest
-	24,  // 24: pomona.v1.LedgerService.GetUploadCharge:input_type -> pomona.v1.GetUploadChargeRequest
-	25,  // 25: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
-	26,  // 26: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
-	27,  // 27: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
-	28,  // 28: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
-	29,  // 29: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
-	30,  // 30: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
-	31,  // 31: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
-	32,  // 32: pomona.v1.LedgerService.CreateProject:input_type -> pomona.v1.CreateProjectRequest
-	33,  // 33: pomona.v1.LedgerService.UpdateProject:input_type -> pomona.v1.UpdateProjectRequest
-	34,  // 34: pomona.v1.LedgerService.ListProjects:input_type -> pomona.v1.ListProjectsRequest
-	35,  // 35: pomona.v1.LedgerService.GetProject:input_type -> pomona.v1.GetProjectRequest
-	36,  // 36: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
-	37,  // 37: pomona.v1.LedgerService.StageInitialWeights:input_type -> pomona.v1.StageInitialWeightsRequest
-	38,  // 38: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
-	39,  // 39: pomona.v1.LedgerService.GetBundle:input_type -> pomona.v1.GetBundleRequest
-	40,  // 40: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
-	41,  // 41: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
-	42,  // 42: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
-	43,  // 43: pomona.v1.LedgerService.UpdateStudy:input_type -> pomona.v1.UpdateStudyRequest
-	44,  // 44: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
-	45,  // 45: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
-	46,  // 46: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
-	47,  // 47: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
-	48,  // 48: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
-	49,  // 49: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
-	50,  // 50: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
-	51,  // 51: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
-	52,  // 52: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
-	53,  // 53: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
-	54,  // 54: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
-	55,  // 55: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
-	56,  // 56: pomona.v1.LedgerService.StageRoundValue:input_type -> pomona.v1.StageRoundValueRequest
-	57,  // 57: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
-	58,  // 58: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
-	59,  // 59: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
-	60,  // 60: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
-	61,  // 61: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
-	62,  // 62: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
-	63,  // 63: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
-	64,  // 64: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
-	65,  // 65: pomona.v1.LedgerService.AddDecisionGroups:output_type -> pomona.v1.AddDecisionGroupsResponse
-	66,  // 66: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
-	67,  // 67: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
-	68,  // 68: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
-	69,  // 69: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
-	70,  // 70: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
-	71,  // 71: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
-	72,  // 72: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
-	73,  // 73: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
-	74,  // 74: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
-	75,  // 75: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
-	76,  // 76: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
-	77,  // 77: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
-	78,  // 78: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
-	79,  // 79: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
-	80,  // 80: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
-	81,  // 81: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
-	82,  // 82: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
-	83,  // 83: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
-	84,  // 84: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
-	85,  // 85: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
-	86,  // 86: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
-	87,  // 87: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
-	88,  // 88: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
-	89,  // 89: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
-	90,  // 90: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
-	91,  // 91: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
-	92,  // 92: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
-	93,  // 93: pomona.v1.LedgerService.CreateProject:output_type -> pomona.v1.CreateProjectResponse
-	94,  // 94: pomona.v1.LedgerService.UpdateProject:output_type -> pomona.v1.UpdateProjectResponse
-	95,  // 95: pomona.v1.LedgerService.ListProjects:output_type -> pomona.v1.ListProjectsResponse
-	96,  // 96: pomona.v1.LedgerService.GetProject:output_type -> pomona.v1.GetProjectResponse
-	97,  // 97: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
-	98,  // 98: pomona.v1.LedgerService.StageInitialWeights:output_type -> pomona.v1.StageInitialWeightsResponse
-	99,  // 99: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
-	100, // 100: pomona.v1.LedgerService.GetBundle:output_type -> pomona.v1.GetBundleResponse
-	101, // 101: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
-	102, // 102: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
-	103, // 103: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
-	104, // 104: pomona.v1.LedgerService.UpdateStudy:output_type -> pomona.v1.UpdateStudyResponse
-	105, // 105: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
-	106, // 106: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
-	107, // 107: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
-	108, // 108: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
-	109, // 109: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
-	110, // 110: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
-	111, // 111: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
-	112, // 112: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
-	113, // 113: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
-	114, // 114: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
-	115, // 115: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
-	116, // 116: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
-	117, // 117: pomona.v1.LedgerService.StageRoundValue:output_type -> pomona.v1.StageRoundValueResponse
-	118, // 118: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
-	119, // 119: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
-	120, // 120: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
-	121, // 121: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
-	61,  // [61:122] is the sub-list for method output_type
-	0,   // [0:61] is the sub-list for method input_type
+	19,  // 19: pomona.v1.LedgerService.ConfirmPriorSpend:input_type -> pomona.v1.ConfirmPriorSpendRequest
+	20,  // 20: pomona.v1.LedgerService.ListPriorSpendReviews:input_type -> pomona.v1.ListPriorSpendReviewsRequest
+	21,  // 21: pomona.v1.LedgerService.GetBudget:input_type -> pomona.v1.GetBudgetRequest
+	22,  // 22: pomona.v1.LedgerService.ListBudgets:input_type -> pomona.v1.ListBudgetsRequest
+	23,  // 23: pomona.v1.LedgerService.ListHospitalBudgets:input_type -> pomona.v1.ListHospitalBudgetsRequest
+	24,  // 24: pomona.v1.LedgerService.GetPatientPolicies:input_type -> pomona.v1.GetPatientPoliciesRequest
+	25,  // 25: pomona.v1.LedgerService.GetUploadCharge:input_type -> pomona.v1.GetUploadChargeRequest
+	26,  // 26: pomona.v1.LedgerService.GetAllowanceHistogram:input_type -> pomona.v1.GetAllowanceHistogramRequest
+	27,  // 27: pomona.v1.LedgerService.GetEnrollment:input_type -> pomona.v1.GetEnrollmentRequest
+	28,  // 28: pomona.v1.LedgerService.ReserveBudget:input_type -> pomona.v1.ReserveBudgetRequest
+	29,  // 29: pomona.v1.LedgerService.CommitBudget:input_type -> pomona.v1.CommitBudgetRequest
+	30,  // 30: pomona.v1.LedgerService.BatchTransactions:input_type -> pomona.v1.BatchTransactionsRequest
+	31,  // 31: pomona.v1.LedgerService.ReleaseBudget:input_type -> pomona.v1.ReleaseBudgetRequest
+	32,  // 32: pomona.v1.LedgerService.GetTransaction:input_type -> pomona.v1.GetTransactionRequest
+	33,  // 33: pomona.v1.LedgerService.CreateProject:input_type -> pomona.v1.CreateProjectRequest
+	34,  // 34: pomona.v1.LedgerService.UpdateProject:input_type -> pomona.v1.UpdateProjectRequest
+	35,  // 35: pomona.v1.LedgerService.ListProjects:input_type -> pomona.v1.ListProjectsRequest
+	36,  // 36: pomona.v1.LedgerService.GetProject:input_type -> pomona.v1.GetProjectRequest
+	37,  // 37: pomona.v1.LedgerService.CreateStudy:input_type -> pomona.v1.CreateStudyRequest
+	38,  // 38: pomona.v1.LedgerService.StageInitialWeights:input_type -> pomona.v1.StageInitialWeightsRequest
+	39,  // 39: pomona.v1.LedgerService.GetStudy:input_type -> pomona.v1.GetStudyRequest
+	40,  // 40: pomona.v1.LedgerService.GetBundle:input_type -> pomona.v1.GetBundleRequest
+	41,  // 41: pomona.v1.LedgerService.LocateStudies:input_type -> pomona.v1.LocateStudiesRequest
+	42,  // 42: pomona.v1.LedgerService.ListStudies:input_type -> pomona.v1.ListStudiesRequest
+	43,  // 43: pomona.v1.LedgerService.SetStudyState:input_type -> pomona.v1.SetStudyStateRequest
+	44,  // 44: pomona.v1.LedgerService.UpdateStudy:input_type -> pomona.v1.UpdateStudyRequest
+	45,  // 45: pomona.v1.LedgerService.ListAttempts:input_type -> pomona.v1.ListAttemptsRequest
+	46,  // 46: pomona.v1.LedgerService.GetModel:input_type -> pomona.v1.GetModelRequest
+	47,  // 47: pomona.v1.LedgerService.BatchReads:input_type -> pomona.v1.BatchReadsRequest
+	48,  // 48: pomona.v1.LedgerService.ListModels:input_type -> pomona.v1.ListModelsRequest
+	49,  // 49: pomona.v1.LedgerService.PinModel:input_type -> pomona.v1.PinModelRequest
+	50,  // 50: pomona.v1.LedgerService.ListAuditRecords:input_type -> pomona.v1.ListAuditRecordsRequest
+	51,  // 51: pomona.v1.LedgerService.ListAccessRecords:input_type -> pomona.v1.ListAccessRecordsRequest
+	52,  // 52: pomona.v1.LedgerService.GetReceipt:input_type -> pomona.v1.GetReceiptRequest
+	53,  // 53: pomona.v1.LedgerService.RenewLease:input_type -> pomona.v1.RenewLeaseRequest
+	54,  // 54: pomona.v1.LedgerService.OpenAttempt:input_type -> pomona.v1.OpenAttemptRequest
+	55,  // 55: pomona.v1.LedgerService.ReserveAttempt:input_type -> pomona.v1.ReserveAttemptRequest
+	56,  // 56: pomona.v1.LedgerService.AbortAttempt:input_type -> pomona.v1.AbortAttemptRequest
+	57,  // 57: pomona.v1.LedgerService.StageRoundValue:input_type -> pomona.v1.StageRoundValueRequest
+	58,  // 58: pomona.v1.LedgerService.CommitAttempt:input_type -> pomona.v1.CommitAttemptRequest
+	59,  // 59: pomona.v1.LedgerService.GetCommittedRound:input_type -> pomona.v1.GetCommittedRoundRequest
+	60,  // 60: pomona.v1.LedgerService.ReleaseModel:input_type -> pomona.v1.ReleaseModelRequest
+	61,  // 61: pomona.v1.LedgerService.FailRound:input_type -> pomona.v1.FailRoundRequest
+	62,  // 62: pomona.v1.LedgerService.GetLayout:output_type -> pomona.v1.GetLayoutResponse
+	63,  // 63: pomona.v1.LedgerService.GetStatus:output_type -> pomona.v1.GetStatusResponse
+	64,  // 64: pomona.v1.LedgerService.GetReadiness:output_type -> pomona.v1.GetReadinessResponse
+	65,  // 65: pomona.v1.LedgerService.UpdateNodes:output_type -> pomona.v1.UpdateNodesResponse
+	66,  // 66: pomona.v1.LedgerService.AddDecisionGroups:output_type -> pomona.v1.AddDecisionGroupsResponse
+	67,  // 67: pomona.v1.LedgerService.ExcuseNode:output_type -> pomona.v1.ExcuseNodeResponse
+	68,  // 68: pomona.v1.LedgerService.UpdateArchive:output_type -> pomona.v1.UpdateArchiveResponse
+	69,  // 69: pomona.v1.LedgerService.GetManifest:output_type -> pomona.v1.GetManifestResponse
+	70,  // 70: pomona.v1.LedgerService.PublishManifest:output_type -> pomona.v1.PublishManifestResponse
+	71,  // 71: pomona.v1.LedgerService.CreatePolicy:output_type -> pomona.v1.CreatePolicyResponse
+	72,  // 72: pomona.v1.LedgerService.UpdatePolicy:output_type -> pomona.v1.UpdatePolicyResponse
+	73,  // 73: pomona.v1.LedgerService.ListPolicies:output_type -> pomona.v1.ListPoliciesResponse
+	74,  // 74: pomona.v1.LedgerService.EnrollPatients:output_type -> pomona.v1.EnrollPatientsResponse
+	75,  // 75: pomona.v1.LedgerService.ResolvePatients:output_type -> pomona.v1.ResolvePatientsResponse
+	76,  // 76: pomona.v1.LedgerService.WithdrawConsent:output_type -> pomona.v1.WithdrawConsentResponse
+	77,  // 77: pomona.v1.LedgerService.WithdrawPatients:output_type -> pomona.v1.WithdrawPatientsResponse
+	78,  // 78: pomona.v1.LedgerService.MergePatients:output_type -> pomona.v1.MergePatientsResponse
+	79,  // 79: pomona.v1.LedgerService.GetPriorSpend:output_type -> pomona.v1.GetPriorSpendResponse
+	80,  // 80: pomona.v1.LedgerService.CorrectPriorSpend:output_type -> pomona.v1.CorrectPriorSpendResponse
+	81,  // 81: pomona.v1.LedgerService.ConfirmPriorSpend:output_type -> pomona.v1.ConfirmPriorSpendResponse
+	82,  // 82: pomona.v1.LedgerService.ListPriorSpendReviews:output_type -> pomona.v1.ListPriorSpendReviewsResponse
+	83,  // 83: pomona.v1.LedgerService.GetBudget:output_type -> pomona.v1.GetBudgetResponse
+	84,  // 84: pomona.v1.LedgerService.ListBudgets:output_type -> pomona.v1.ListBudgetsResponse
+	85,  // 85: pomona.v1.LedgerService.ListHospitalBudgets:output_type -> pomona.v1.ListHospitalBudgetsResponse
+	86,  // 86: pomona.v1.LedgerService.GetPatientPolicies:output_type -> pomona.v1.GetPatientPoliciesResponse
+	87,  // 87: pomona.v1.LedgerService.GetUploadCharge:output_type -> pomona.v1.GetUploadChargeResponse
+	88,  // 88: pomona.v1.LedgerService.GetAllowanceHistogram:output_type -> pomona.v1.GetAllowanceHistogramResponse
+	89,  // 89: pomona.v1.LedgerService.GetEnrollment:output_type -> pomona.v1.GetEnrollmentResponse
+	90,  // 90: pomona.v1.LedgerService.ReserveBudget:output_type -> pomona.v1.ReserveBudgetResponse
+	91,  // 91: pomona.v1.LedgerService.CommitBudget:output_type -> pomona.v1.CommitBudgetResponse
+	92,  // 92: pomona.v1.LedgerService.BatchTransactions:output_type -> pomona.v1.BatchTransactionsResponse
+	93,  // 93: pomona.v1.LedgerService.ReleaseBudget:output_type -> pomona.v1.ReleaseBudgetResponse
+	94,  // 94: pomona.v1.LedgerService.GetTransaction:output_type -> pomona.v1.GetTransactionResponse
+	95,  // 95: pomona.v1.LedgerService.CreateProject:output_type -> pomona.v1.CreateProjectResponse
+	96,  // 96: pomona.v1.LedgerService.UpdateProject:output_type -> pomona.v1.UpdateProjectResponse
+	97,  // 97: pomona.v1.LedgerService.ListProjects:output_type -> pomona.v1.ListProjectsResponse
+	98,  // 98: pomona.v1.LedgerService.GetProject:output_type -> pomona.v1.GetProjectResponse
+	99,  // 99: pomona.v1.LedgerService.CreateStudy:output_type -> pomona.v1.CreateStudyResponse
+	100, // 100: pomona.v1.LedgerService.StageInitialWeights:output_type -> pomona.v1.StageInitialWeightsResponse
+	101, // 101: pomona.v1.LedgerService.GetStudy:output_type -> pomona.v1.GetStudyResponse
+	102, // 102: pomona.v1.LedgerService.GetBundle:output_type -> pomona.v1.GetBundleResponse
+	103, // 103: pomona.v1.LedgerService.LocateStudies:output_type -> pomona.v1.LocateStudiesResponse
+	104, // 104: pomona.v1.LedgerService.ListStudies:output_type -> pomona.v1.ListStudiesResponse
+	105, // 105: pomona.v1.LedgerService.SetStudyState:output_type -> pomona.v1.SetStudyStateResponse
+	106, // 106: pomona.v1.LedgerService.UpdateStudy:output_type -> pomona.v1.UpdateStudyResponse
+	107, // 107: pomona.v1.LedgerService.ListAttempts:output_type -> pomona.v1.ListAttemptsResponse
+	108, // 108: pomona.v1.LedgerService.GetModel:output_type -> pomona.v1.GetModelResponse
+	109, // 109: pomona.v1.LedgerService.BatchReads:output_type -> pomona.v1.BatchReadsResponse
+	110, // 110: pomona.v1.LedgerService.ListModels:output_type -> pomona.v1.ListModelsResponse
+	111, // 111: pomona.v1.LedgerService.PinModel:output_type -> pomona.v1.PinModelResponse
+	112, // 112: pomona.v1.LedgerService.ListAuditRecords:output_type -> pomona.v1.ListAuditRecordsResponse
+	113, // 113: pomona.v1.LedgerService.ListAccessRecords:output_type -> pomona.v1.ListAccessRecordsResponse
+	114, // 114: pomona.v1.LedgerService.GetReceipt:output_type -> pomona.v1.GetReceiptResponse
+	115, // 115: pomona.v1.LedgerService.RenewLease:output_type -> pomona.v1.RenewLeaseResponse
+	116, // 116: pomona.v1.LedgerService.OpenAttempt:output_type -> pomona.v1.OpenAttemptResponse
+	117, // 117: pomona.v1.LedgerService.ReserveAttempt:output_type -> pomona.v1.ReserveAttemptResponse
+	118, // 118: pomona.v1.LedgerService.AbortAttempt:output_type -> pomona.v1.AbortAttemptResponse
+	119, // 119: pomona.v1.LedgerService.StageRoundValue:output_type -> pomona.v1.StageRoundValueResponse
+	120, // 120: pomona.v1.LedgerService.CommitAttempt:output_type -> pomona.v1.CommitAttemptResponse
+	121, // 121: pomona.v1.LedgerService.GetCommittedRound:output_type -> pomona.v1.GetCommittedRoundResponse
+	122, // 122: pomona.v1.LedgerService.ReleaseModel:output_type -> pomona.v1.ReleaseModelResponse
+	123, // 123: pomona.v1.LedgerService.FailRound:output_type -> pomona.v1.FailRoundResponse
+	62,  // [62:124] is the sub-list for method output_type
+	0,   // [0:62] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name

@@ -213,9 +213,13 @@ type PersonPriorSpend struct {
 	// The sum of the counted entries. It is a lower bound if any is unbounded.
 	TotalUnits uint64 `protobuf:"varint,4,opt,name=total_units,json=totalUnits,proto3" json:"total_units,omitempty"`
 	// A merge is unfinished, so a duplicate's entries may be missing.
-	MergePending  bool `protobuf:"varint,5,opt,name=merge_pending,json=mergePending,proto3" json:"merge_pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MergePending bool `protobuf:"varint,5,opt,name=merge_pending,json=mergePending,proto3" json:"merge_pending,omitempty"`
+	// The hospitals that enrolled the person at version 1, and have not restated
+	// the prior spend since. The empty name is the operator. The person is denied
+	// unless there is none.
+	UnrestatedHospitals []string `protobuf:"bytes,6,rep,name=unrestated_hospitals,json=unrestatedHospitals,proto3" json:"unrestated_hospitals,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PersonPriorSpend) Reset() {
@@ -281,6 +285,13 @@ func (x *PersonPriorSpend) GetMergePending() bool {
 		return x.MergePending
 	}
 	return false
+}
+
+func (x *PersonPriorSpend) GetUnrestatedHospitals() []string {
+	if x != nil {
+		return x.UnrestatedHospitals
+	}
+	return nil
 }
 
 type GetPriorSpendRequest struct {
@@ -489,6 +500,98 @@ func (x *CorrectPriorSpendResponse) GetPriorSpend() *PersonPriorSpend {
 	return nil
 }
 
+// ConfirmPriorSpendRequest states that the ledger has all prior spend that was
+// imported at version 1. Exactly one field is set.
+type ConfirmPriorSpendRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only this hospital's.
+	Hospital string `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	// That of every hospital, and the operator's own.
+	All           bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmPriorSpendRequest) Reset() {
+	*x = ConfirmPriorSpendRequest{}
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmPriorSpendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmPriorSpendRequest) ProtoMessage() {}
+
+func (x *ConfirmPriorSpendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmPriorSpendRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmPriorSpendRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_priorspend_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConfirmPriorSpendRequest) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *ConfirmPriorSpendRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+type ConfirmPriorSpendResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmPriorSpendResponse) Reset() {
+	*x = ConfirmPriorSpendResponse{}
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmPriorSpendResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmPriorSpendResponse) ProtoMessage() {}
+
+func (x *ConfirmPriorSpendResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmPriorSpendResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmPriorSpendResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_priorspend_proto_rawDescGZIP(), []int{8}
+}
+
 type ListPriorSpendReviewsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -500,7 +603,7 @@ type ListPriorSpendReviewsRequest struct {
 
 func (x *ListPriorSpendReviewsRequest) Reset() {
 	*x = ListPriorSpendReviewsRequest{}
-	mi := &file_pomona_v1_priorspend_proto_msgTypes[7]
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +615,7 @@ func (x *ListPriorSpendReviewsRequest) String() string {
 func (*ListPriorSpendReviewsRequest) ProtoMessage() {}
 
 func (x *ListPriorSpendReviewsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_priorspend_proto_msgTypes[7]
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +628,7 @@ func (x *ListPriorSpendReviewsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPriorSpendReviewsRequest.ProtoReflect.Descriptor instead.
 func (*ListPriorSpendReviewsRequest) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_priorspend_proto_rawDescGZIP(), []int{7}
+	return file_pomona_v1_priorspend_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListPriorSpendReviewsRequest) GetShard() uint32 {
@@ -557,13 +660,18 @@ type ListPriorSpendReviewsResponse struct {
 	// Patients whose prior spend the upgrade to version 4 has yet to convert. The
 	// list is complete only if this is zero.
 	UnmigratedCount uint32 `protobuf:"varint,5,opt,name=unmigrated_count,json=unmigratedCount,proto3" json:"unmigrated_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Persons with unrestated_hospitals, who are denied. They are listed only for
+	// another cause.
+	UnrestatedCount uint32 `protobuf:"varint,6,opt,name=unrestated_count,json=unrestatedCount,proto3" json:"unrestated_count,omitempty"`
+	// In order of name.
+	UnrestatedCounts []*UnrestatedCount `protobuf:"bytes,7,rep,name=unrestated_counts,json=unrestatedCounts,proto3" json:"unrestated_counts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListPriorSpendReviewsResponse) Reset() {
 	*x = ListPriorSpendReviewsResponse{}
-	mi := &file_pomona_v1_priorspend_proto_msgTypes[8]
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +683,7 @@ func (x *ListPriorSpendReviewsResponse) String() string {
 func (*ListPriorSpendReviewsResponse) ProtoMessage() {}
 
 func (x *ListPriorSpendReviewsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_priorspend_proto_msgTypes[8]
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +696,7 @@ func (x *ListPriorSpendReviewsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPriorSpendReviewsResponse.ProtoReflect.Descriptor instead.
 func (*ListPriorSpendReviewsResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_priorspend_proto_rawDescGZIP(), []int{8}
+	return file_pomona_v1_priorspend_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPriorSpendReviewsResponse) GetPersons() []*PersonPriorSpend {
@@ -626,6 +734,74 @@ func (x *ListPriorSpendReviewsResponse) GetUnmigratedCount() uint32 {
 	return 0
 }
 
+func (x *ListPriorSpendReviewsResponse) GetUnrestatedCount() uint32 {
+	if x != nil {
+		return x.UnrestatedCount
+	}
+	return 0
+}
+
+func (x *ListPriorSpendReviewsResponse) GetUnrestatedCounts() []*UnrestatedCount {
+	if x != nil {
+		return x.UnrestatedCounts
+	}
+	return nil
+}
+
+// UnrestatedCount counts the persons who await one hospital's restatement.
+type UnrestatedCount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the operator.
+	Hospital      string `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	PatientCount  uint32 `protobuf:"varint,2,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnrestatedCount) Reset() {
+	*x = UnrestatedCount{}
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnrestatedCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnrestatedCount) ProtoMessage() {}
+
+func (x *UnrestatedCount) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_priorspend_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnrestatedCount.ProtoReflect.Descriptor instead.
+func (*UnrestatedCount) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_priorspend_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UnrestatedCount) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *UnrestatedCount) GetPatientCount() uint32 {
+	if x != nil {
+		return x.PatientCount
+	}
+	return 0
+}
+
 var File_pomona_v1_priorspend_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_priorspend_proto_rawDesc = "" +
@@ -642,14 +818,15 @@ const file_pomona_v1_priorspend_proto_rawDesc = "" +
 	"\n" +
 	"may_repeat\x18\x04 \x01(\bR\tmayRepeat\x12\x1c\n" +
 	"\tuncounted\x18\x05 \x01(\bR\tuncounted\x12%\n" +
-	"\x0ereplaced_units\x18\x06 \x03(\x04R\rreplacedUnits\"\xde\x01\n" +
+	"\x0ereplaced_units\x18\x06 \x03(\x04R\rreplacedUnits\"\x91\x02\n" +
 	"\x10PersonPriorSpend\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x124\n" +
 	"\aentries\x18\x03 \x03(\v2\x1a.pomona.v1.PriorSpendEntryR\aentries\x12\x1f\n" +
 	"\vtotal_units\x18\x04 \x01(\x04R\n" +
 	"totalUnits\x12#\n" +
-	"\rmerge_pending\x18\x05 \x01(\bR\fmergePending\"M\n" +
+	"\rmerge_pending\x18\x05 \x01(\bR\fmergePending\x121\n" +
+	"\x14unrestated_hospitals\x18\x06 \x03(\tR\x13unrestatedHospitals\"M\n" +
 	"\x14GetPriorSpendRequest\x125\n" +
 	"\apatient\x18\x01 \x01(\v2\x1b.pomona.v1.PatientReferenceR\apatient\"U\n" +
 	"\x15GetPriorSpendResponse\x12<\n" +
@@ -663,17 +840,26 @@ const file_pomona_v1_priorspend_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\"Y\n" +
 	"\x19CorrectPriorSpendResponse\x12<\n" +
 	"\vprior_spend\x18\x01 \x01(\v2\x1b.pomona.v1.PersonPriorSpendR\n" +
-	"priorSpend\"S\n" +
+	"priorSpend\"H\n" +
+	"\x18ConfirmPriorSpendRequest\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"\x1b\n" +
+	"\x19ConfirmPriorSpendResponse\"S\n" +
 	"\x1cListPriorSpendReviewsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"first_slot\x18\x02 \x01(\rR\tfirstSlot\"\xf1\x01\n" +
+	"first_slot\x18\x02 \x01(\rR\tfirstSlot\"\xe5\x02\n" +
 	"\x1dListPriorSpendReviewsResponse\x125\n" +
 	"\apersons\x18\x01 \x03(\v2\x1b.pomona.v1.PersonPriorSpendR\apersons\x12\x1b\n" +
 	"\tnext_slot\x18\x02 \x01(\rR\bnextSlot\x12'\n" +
 	"\x0funbounded_count\x18\x03 \x01(\rR\x0eunboundedCount\x12(\n" +
 	"\x10may_repeat_count\x18\x04 \x01(\rR\x0emayRepeatCount\x12)\n" +
-	"\x10unmigrated_count\x18\x05 \x01(\rR\x0funmigratedCountB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
+	"\x10unmigrated_count\x18\x05 \x01(\rR\x0funmigratedCount\x12)\n" +
+	"\x10unrestated_count\x18\x06 \x01(\rR\x0funrestatedCount\x12G\n" +
+	"\x11unrestated_counts\x18\a \x03(\v2\x1a.pomona.v1.UnrestatedCountR\x10unrestatedCounts\"R\n" +
+	"\x0fUnrestatedCount\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12#\n" +
+	"\rpatient_count\x18\x02 \x01(\rR\fpatientCountB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
 var (
 	file_pomona_v1_priorspend_proto_rawDescOnce sync.Once
@@ -687,7 +873,7 @@ func file_pomona_v1_priorspend_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_priorspend_proto_rawDescData
 }
 
-var file_pomona_v1_priorspend_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_pomona_v1_priorspend_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_pomona_v1_priorspend_proto_goTypes = []any{
 	(*PatientReference)(nil),              // 0: pomona.v1.PatientReference
 	(*PriorSpendEntry)(nil),               // 1: pomona.v1.PriorSpendEntry
@@ -696,23 +882,27 @@ var file_pomona_v1_priorspend_proto_goTypes = []any{
 	(*GetPriorSpendResponse)(nil),         // 4: pomona.v1.GetPriorSpendResponse
 	(*CorrectPriorSpendRequest)(nil),      // 5: pomona.v1.CorrectPriorSpendRequest
 	(*CorrectPriorSpendResponse)(nil),     // 6: pomona.v1.CorrectPriorSpendResponse
-	(*ListPriorSpendReviewsRequest)(nil),  // 7: pomona.v1.ListPriorSpendReviewsRequest
-	(*ListPriorSpendReviewsResponse)(nil), // 8: pomona.v1.ListPriorSpendReviewsResponse
-	(*Policy)(nil),                        // 9: pomona.v1.Policy
+	(*ConfirmPriorSpendRequest)(nil),      // 7: pomona.v1.ConfirmPriorSpendRequest
+	(*ConfirmPriorSpendResponse)(nil),     // 8: pomona.v1.ConfirmPriorSpendResponse
+	(*ListPriorSpendReviewsRequest)(nil),  // 9: pomona.v1.ListPriorSpendReviewsRequest
+	(*ListPriorSpendReviewsResponse)(nil), // 10: pomona.v1.ListPriorSpendReviewsResponse
+	(*UnrestatedCount)(nil),               // 11: pomona.v1.UnrestatedCount
+	(*Policy)(nil),                        // 12: pomona.v1.Policy
 }
 var file_pomona_v1_priorspend_proto_depIdxs = []int32{
-	9, // 0: pomona.v1.PersonPriorSpend.policy:type_name -> pomona.v1.Policy
-	1, // 1: pomona.v1.PersonPriorSpend.entries:type_name -> pomona.v1.PriorSpendEntry
-	0, // 2: pomona.v1.GetPriorSpendRequest.patient:type_name -> pomona.v1.PatientReference
-	2, // 3: pomona.v1.GetPriorSpendResponse.prior_spend:type_name -> pomona.v1.PersonPriorSpend
-	0, // 4: pomona.v1.CorrectPriorSpendRequest.patient:type_name -> pomona.v1.PatientReference
-	2, // 5: pomona.v1.CorrectPriorSpendResponse.prior_spend:type_name -> pomona.v1.PersonPriorSpend
-	2, // 6: pomona.v1.ListPriorSpendReviewsResponse.persons:type_name -> pomona.v1.PersonPriorSpend
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	12, // 0: pomona.v1.PersonPriorSpend.policy:type_name -> pomona.v1.Policy
+	1,  // 1: pomona.v1.PersonPriorSpend.entries:type_name -> pomona.v1.PriorSpendEntry
+	0,  // 2: pomona.v1.GetPriorSpendRequest.patient:type_name -> pomona.v1.PatientReference
+	2,  // 3: pomona.v1.GetPriorSpendResponse.prior_spend:type_name -> pomona.v1.PersonPriorSpend
+	0,  // 4: pomona.v1.CorrectPriorSpendRequest.patient:type_name -> pomona.v1.PatientReference
+	2,  // 5: pomona.v1.CorrectPriorSpendResponse.prior_spend:type_name -> pomona.v1.PersonPriorSpend
+	2,  // 6: pomona.v1.ListPriorSpendReviewsResponse.persons:type_name -> pomona.v1.PersonPriorSpend
+	11, // 7: pomona.v1.ListPriorSpendReviewsResponse.unrestated_counts:type_name -> pomona.v1.UnrestatedCount
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_priorspend_proto_init() }
@@ -731,7 +921,7 @@ func file_pomona_v1_priorspend_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_priorspend_proto_rawDesc), len(file_pomona_v1_priorspend_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

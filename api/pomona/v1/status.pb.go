@@ -685,6 +685,8 @@ type GroupStatus struct {
 	// For a decision group: the shards that have decisions to settle, and have
 	// confirmed none for 30 s.
 	BlockedShards []uint32 `protobuf:"varint,10,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
+	// For a budget shard: as ListPriorSpendReviewsResponse.unrestated_count.
+	UnrestatedCount uint64 `protobuf:"varint,20,opt,name=unrestated_count,json=unrestatedCount,proto3" json:"unrestated_count,omitempty"`
 	// The least write_delay_ms within which a majority of the leader's voters are.
 	CommitDelayMs uint64 `protobuf:"varint,11,opt,name=commit_delay_ms,json=commitDelayMs,proto3" json:"commit_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -789,6 +791,13 @@ func (x *GroupStatus) GetBlockedShards() []uint32 {
 		return x.BlockedShards
 	}
 	return nil
+}
+
+func (x *GroupStatus) GetUnrestatedCount() uint64 {
+	if x != nil {
+		return x.UnrestatedCount
+	}
+	return 0
 }
 
 func (x *GroupStatus) GetCommitDelayMs() uint64 {
@@ -970,7 +979,7 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x120\n" +
 	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x126\n" +
-	"\aarchive\x182 \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"\xe1\x03\n" +
+	"\aarchive\x182 \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"\x8c\x04\n" +
 	"\vGroupStatus\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.pomona.v1.GroupKindR\x04kind\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12$\n" +
@@ -982,7 +991,8 @@ const file_pomona_v1_status_proto_rawDesc = "" +
 	"\x18unsettled_decision_count\x18\b \x01(\x04R\x16unsettledDecisionCount\x12 \n" +
 	"\vaggregators\x18\t \x03(\tR\vaggregators\x12%\n" +
 	"\x0eblocked_shards\x18\n" +
-	" \x03(\rR\rblockedShards\x12&\n" +
+	" \x03(\rR\rblockedShards\x12)\n" +
+	"\x10unrestated_count\x18\x14 \x01(\x04R\x0funrestatedCount\x12&\n" +
 	"\x0fcommit_delay_ms\x18\v \x01(\x04R\rcommitDelayMs\"\xd3\x02\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1c\n" +

@@ -34,8 +34,9 @@ type budgetResult struct {
 	IsProvisional    bool              `json:"provisional"`
 	ConsentWithdrawn bool              `json:"consent_withdrawn"`
 	// ExcessPriorSpend was stated after the allowance for it was spent or held. It is not part of Committed.
-	ExcessPriorSpend      common.RenyiValue `json:"excess_prior_spend,omitempty"`
-	IsPriorSpendUnbounded bool              `json:"prior_spend_unbounded,omitempty"`
+	ExcessPriorSpend       common.RenyiValue `json:"excess_prior_spend,omitempty"`
+	IsPriorSpendUnbounded  bool              `json:"prior_spend_unbounded,omitempty"`
+	IsPriorSpendUnrestated bool              `json:"prior_spend_unrestated,omitempty"`
 	// Merge is set for a merged token. Its amounts are part of PriorSpend or ExcessPriorSpend.
 	Merge *mergeSummary `json:"merge,omitempty"`
 	// These three add up to Committed.
@@ -137,7 +138,7 @@ func newBudgetResult(budget *pomonav1.GetBudgetResponse) (budgetResult, error) {
 		}),
 	}
 	result.ExcessPriorSpend = common.RenyiValue(budget.GetExcessPriorSpendUnits())
-	result.IsPriorSpendUnbounded = budget.GetPriorSpendUnbounded()
+	result.IsPriorSpendUnbounded, result.IsPriorSpendUnrestated = budget.GetPriorSpendUnbounded(), budget.GetPriorSpendUnrestated()
 	result.Merge = newMergeSummary(budget.GetMerge())
 	return result, conversionError
 }
@@ -179,6 +180,10 @@ func (result budgetResult) printText(writer io.Writer) {
 	if result.IsPriorSpendUnbounded {
 		fmt.Fprintf(writer, "A hospital stated prior spend at a lower Rényi order, or at an unknown one. "+
 			"Nothing remains until it states at least that spend under policy %s, or the operator corrects it.\n", result.Policy)
+	}
+	if result.IsPriorSpendUnrestated {
+		fmt.Fprintln(writer, "Version 1 may have dropped prior spend. The remainder is reserved until each of the patient's hospitals "+
+			"has imported it again with a prior_spend column, or the operator confirms it.")
 	}
 	if result.IsProvisional && (result.Merge == nil || !result.Merge.IsPending) {
 		fmt.Fprintln(writer, "This read is provisional: part of the reserved amount may already be committed or released.")

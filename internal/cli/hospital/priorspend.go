@@ -1,10 +1,13 @@
 package hospital
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,7 +23,7 @@ const maxPrintedPersonCount = 20
 
 func (app *application) newPatientsPriorSpendCommand() *cobra.Command {
 	return common.NewGroupCommand("prior-spend", "List and correct the entries of prior spend",
-		app.newPriorSpendShowCommand(), app.newPriorSpendCorrectCommand(), app.newPriorSpendReviewCommand())
+		app.newPriorSpendShowCommand(), app.newPriorSpendCorrectCommand(), app.newPriorSpendReviewCommand(), app.newPriorSpendConfirmCommand())
 }
 
 // personPriorSpend is pomonav1.PersonPriorSpend.
@@ -31,6 +34,8 @@ type personPriorSpend struct {
 	Entries        []priorSpendEntry `json:"entries"`
 	Total          common.RenyiValue `json:"total"`
 	IsMergePending bool              `json:"merge_pending"`
+	// UnrestatedHospitals has the empty name for the operator.
+	UnrestatedHospitals []string `json:"unrestated_hospitals,omitempty"`
 }
 
 type priorSpendEntry struct {
@@ -45,7 +50,7 @@ type priorSpendEntry struct {
 func newPersonPriorSpend(person *pomonav1.PersonPriorSpend) personPriorSpend {
 	return personPriorSpend{
 		PatientIndex: person.GetPatientIndex(), Policy: person.GetPolicy().GetName(), Order: person.GetPolicy().GetOrder(),
-		Total: common.RenyiValue(person.GetTotalUnits()), IsMergePending: person.GetMergePending(),
+		Total: common.RenyiValue(person.GetTotalUnits()), IsMergePending: person.GetMergePending(), UnrestatedHospitals: person.GetUnrestatedHospitals(),
 		Entries: common.ConvertAll(person.GetEntries(), func(entry *pomonav1.PriorSpendEntry) priorSpendEntry {
 			return priorSpendEntry{
 				ID: entry.Id, Value: common.RenyiValue(entry.Units), IsUnbounded: entry.Unbounded, MayRepeat: entry.MayRepeat, IsUncounted: entry.Uncounted,
@@ -64,7 +69,14 @@ func (person personPriorSpend) printText(writer io.Writer) {
 	if person.IsMergePending {
 		fmt.Fprintln(writer, "The person's merge is unfinished, so entries may be missing.")
 	}
+	if len(person.UnrestatedHospitals) > 0 {
+		fmt.Fprintf(writer, "The person is denied until these have restated their imports of version 1: %s.\n",
+			strings.Join(common.ConvertAll(person.UnrestatedHospitals, formatImporter), ", "))
+	}
 }
+
+// formatImporter takes a hospital's name, which is empty for the operator.
+func formatImporter(hospital string) string { return cmp.Or(hospital, "the operator") }
 
 func (entry priorSpendEntry) formatNotes() (text string) {
 	for _, note := range []struct {
@@ -156,6 +168,9 @@ type priorSpendReview struct {
 	MayRepeatCount  int                `json:"may_repeat_count"`
 	UnmigratedCount int                `json:"unmigrated_count"`
 	Persons         []personPriorSpend `json:"persons"`
+
+	UnrestatedCount            int            `json:"unrestated_count"`
+	UnrestatedCountsByHospital map[string]int `json:"unrestated_counts_by_hospital"`
 }
 
 func (app *application) newPriorSpendReviewCommand() *cobra.Command {
@@ -165,6 +180,8 @@ func (app *application) newPriorSpendReviewCommand() *cobra.Command {
 		Long: `Count and list the persons who are denied because an entry has no upper bound, and those who may have one spend
 counted twice. Text shows the first 20, and --json all of them. A person leaves the list when a hospital restates
 the value, or with 'pomona patients prior-spend correct'.
+
+In a ledger that began at version 1, also count the persons who are denied until a hospital restates its imports of that time.
 
 The command exits with code 1 while an upgrade is still converting prior spend, because the list is then incomplete.`,
 		Example: `  pomona patients prior-spend review`,
@@ -178,7 +195,10 @@ The command exits with code 1 while an upgrade is still converting prior spend, 
 			if err != nil {
 				return err
 			}
-			result := priorSpendReview{review.UnboundedCount, review.MayRepeatCount, review.UnmigratedCount, common.ConvertAll(review.Persons, newPersonPriorSpend)}
+			result := priorSpendReview{
+				review.UnboundedCount, review.MayRepeatCount, review.UnmigratedCount, common.ConvertAll(review.Persons, newPersonPriorSpend),
+				review.UnrestatedCount, review.UnrestatedCountsByHospital,
+			}
 			if err := app.PrintResult(result, result.printText); err != nil || result.UnmigratedCount == 0 {
 				return err
 			}
@@ -191,6 +211,12 @@ The command exits with code 1 while an upgrade is still converting prior spend, 
 
 func (review priorSpendReview) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Denied until restated or corrected:\t%d\nPossibly counted twice:\t%d\n", review.UnboundedCount, review.MayRepeatCount)
+	if review.UnrestatedCount > 0 {
+		fmt.Fprintf(writer, "Denied until imports of version 1 are restated or confirmed:\t%d\n", review.UnrestatedCount)
+		for _, hospital := range slices.Sorted(maps.Keys(review.UnrestatedCountsByHospital)) {
+			fmt.Fprintf(writer, "  awaiting %s\t%d\n", formatImporter(hospital), review.UnrestatedCountsByHospital[hospital])
+		}
+	}
 	for _, person := range review.Persons {
 		fmt.Fprintln(writer)
 		person.printText(writer)
@@ -198,4 +224,46 @@ func (review priorSpendReview) printText(writer io.Writer) {
 	if omittedCount := review.UnboundedCount + review.MayRepeatCount - len(review.Persons); omittedCount > 0 {
 		fmt.Fprintf(writer, "\n--json also lists the other %d.\n", omittedCount)
 	}
+}
+
+func (app *application) newPriorSpendConfirmCommand() *cobra.Command {
+	request := &pomonav1.ConfirmPriorSpendRequest{}
+	command := &cobra.Command{
+		Use:   "confirm {--hospital NAME | --all}",
+		Short: "Confirm that imports of version 1 need no restatement, for the operator",
+		Long: `Version 1 dropped every value of prior spend after a patient's first enrollment, so its patients are denied until each of their
+hospitals has imported them again with a prior_spend column. Confirm a hospital that has stated nothing else than what the ledger
+has, such as one without any prior spend. A wrong confirmation lets patients overspend. It is recorded in the access log.`,
+		Example: `  pomona patients prior-spend confirm --hospital north`,
+		Args:    common.RequireArguments(),
+		RunE: app.RunWithSession(func(ctx context.Context, session *common.Session, _ []string) error {
+			if request.All == (request.Hospital != "") {
+				return common.NewUsageError("pass exactly one of --hospital and --all")
+			}
+			before, err := session.ReviewPriorSpend(ctx, 0)
+			if err != nil {
+				return err
+			}
+			if _, err := session.ConfirmPriorSpend(ctx, request); err != nil {
+				return err
+			}
+			after, err := session.ReviewPriorSpend(ctx, 0)
+			if err != nil {
+				return err
+			}
+			result := struct {
+				ConfirmedCount  int `json:"confirmed_count"`
+				UnrestatedCount int `json:"unrestated_count"`
+			}{before.UnrestatedCountsByHospital[request.Hospital], after.UnrestatedCount}
+			if request.All {
+				result.ConfirmedCount = before.UnrestatedCount
+			}
+			return app.PrintResult(result, func(writer io.Writer) {
+				fmt.Fprintf(writer, "Confirmed:\t%d\nStill denied until restated or confirmed:\t%d\n", result.ConfirmedCount, result.UnrestatedCount)
+			})
+		}),
+	}
+	command.Flags().StringVar(&request.Hospital, "hospital", "", "confirm the imports of the hospital `NAME`")
+	command.Flags().BoolVar(&request.All, "all", false, "confirm the imports of every hospital, and the operator's")
+	return command
 }

@@ -40,7 +40,7 @@ func (protocol *Protocol) ReadBalance(
 	for isDuplicate, isWithdrawn := false, false; ; isDuplicate = true {
 		token, err := protocol.readToken(ctx, shard, query)
 		if err != nil || token.balance.Merge == nil {
-			return token.GetBudgetResponse, err
+			return token.withholdUnrestated(), err
 		}
 		if isWithdrawn && !token.ConsentWithdrawn {
 			// An interrupted withdrawal or merge has left the withdrawal on a duplicate, where it denies nobody.
@@ -53,7 +53,7 @@ func (protocol *Protocol) ReadBalance(
 		keptDigest := token.balance.Merge.KeptDigest
 		if len(keptDigest) == 0 {
 			token.describeMerge(isDuplicate)
-			return token.GetBudgetResponse, nil
+			return token.withholdUnrestated(), nil
 		}
 		shard = protocol.findShard(keptDigest)
 		query = &statev1.GetBalance{TokenDigest: keptDigest, IncludeStatement: query.IncludeStatement}

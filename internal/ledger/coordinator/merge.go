@@ -71,6 +71,11 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 	if err != nil || !isSpendFinal(tokens) {
 		return false, err
 	}
+	for position, duplicate := range tokens[1:] {
+		if err := protocol.moveUnrestated(ctx, result.Person.TokenDigests[1+position], duplicate.balance.UnrestatedHospitals); err != nil {
+			return false, err
+		}
+	}
 	tokens[0].addUnresolvedHolds()
 	scan, isComplete, err := protocol.searchAccessLog(ctx, tokens)
 	if err != nil {

@@ -372,6 +372,13 @@ func (client *Client) CorrectPriorSpend(
 	return callLedger(ctx, client, stub.CorrectPriorSpend, request, largeCall)
 }
 
+// ConfirmPriorSpend calls LedgerService.ConfirmPriorSpend.
+func (client *Client) ConfirmPriorSpend(
+	ctx context.Context, request *pomonav1.ConfirmPriorSpendRequest,
+) (*pomonav1.ConfirmPriorSpendResponse, error) {
+	return callLedger(ctx, client, stub.ConfirmPriorSpend, request, largeCall)
+}
+
 // ListPriorSpendReviews calls LedgerService.ListPriorSpendReviews.
 func (client *Client) ListPriorSpendReviews(
 	ctx context.Context, request *pomonav1.ListPriorSpendReviewsRequest,

@@ -29,6 +29,7 @@ var migrations = []migration{
 	{clusterversion.Third, pomonav1.GroupKind_GROUP_KIND_CATALOG, (*Manager).assignLedgerID},
 	{clusterversion.Third, pomonav1.GroupKind_GROUP_KIND_CATALOG, (*Manager).bindMergedCeilings},
 	{clusterversion.Fourth, pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, (*Manager).convertPriorSpend},
+	{clusterversion.Fifth, pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, (*Manager).moveUnrestated},
 }
 
 // runMigrations is the work of every group's leader, until the group's migrations are finished.
@@ -75,5 +76,11 @@ func (manager *Manager) bindMergedCeilings(ctx context.Context, _ sharding.Group
 // convertPriorSpend turns the prior spend of versions 1 to 3 into entries.
 func (manager *Manager) convertPriorSpend(ctx context.Context, id sharding.GroupID) bool {
 	isFinished, _ := coordinator.New(ctx, manager.Router).MigratePriorSpend(ctx, id.GetIndex())
+	return isFinished
+}
+
+// moveUnrestated denies the kept token of each duplicate whose prior spend of version 1 is unrestated.
+func (manager *Manager) moveUnrestated(ctx context.Context, id sharding.GroupID) bool {
+	isFinished, _ := coordinator.New(ctx, manager.Router).MoveUnrestatedDuplicates(ctx, id.GetIndex())
 	return isFinished
 }

@@ -57,6 +57,7 @@ func GetPermissions() transport.Permissions {
 
 		pomonav1connect.LedgerServiceGetPriorSpendProcedure:         {operator, auditor},
 		pomonav1connect.LedgerServiceCorrectPriorSpendProcedure:     {operator},
+		pomonav1connect.LedgerServiceConfirmPriorSpendProcedure:     {operator},
 		pomonav1connect.LedgerServiceListPriorSpendReviewsProcedure: {operator, auditor},
 
 		pomonav1connect.LedgerServiceGetAllowanceHistogramProcedure: {operator, auditor},

@@ -8,6 +8,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -87,6 +88,26 @@ func (service *Service) CorrectPriorSpend(
 		RequestId: cmp.Or(request.RequestId, rand.Uint64()), Caller: describeCaller(ctx),
 	})
 	return &pomonav1.CorrectPriorSpendResponse{PriorSpend: person}, err
+}
+
+// ConfirmPriorSpend implements LedgerService.
+func (service *Service) ConfirmPriorSpend(
+	ctx context.Context, request *pomonav1.ConfirmPriorSpendRequest,
+) (*pomonav1.ConfirmPriorSpendResponse, error) {
+	if request.All == (request.Hospital != "") {
+		return nil, apierror.New(apierror.InvalidArgument, "hospital and all are both set or both empty, expected exactly one")
+	}
+	if !request.All {
+		if err := identity.ValidateName("hospital", request.Hospital); err != nil {
+			return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+		}
+	}
+	if version := service.members.Placements.GetClusterVersion(); version < clusterversion.Fifth {
+		return nil, apierror.New(apierror.Unavailable,
+			"a confirmation needs cluster version %d, and this node knows version %d: finish the upgrade of the ledger nodes", clusterversion.Fifth, version)
+	}
+	confirmation := &statev1.ConfirmPriorSpend{Hospital: request.Hospital, All: request.All, Caller: describeCaller(ctx)}
+	return &pomonav1.ConfirmPriorSpendResponse{}, service.coordinator.ConfirmPriorSpend(ctx, confirmation)
 }
 
 // ListPriorSpendReviews implements LedgerService.

@@ -144,6 +144,7 @@ func (service *Service) describeGroup(ctx context.Context, id sharding.GroupID) 
 		result, err = service.router.QueryShard(ctx, status.Index,
 			&statev1.ShardQuery{Operation: &statev1.ShardQuery_GetStatistics{GetStatistics: &statev1.GetShardStatistics{}}})
 		status.PatientCount, status.ReservationCount = result.Statistics.GetPatientCount(), result.Statistics.GetHoldCount()
+		status.UnrestatedCount = result.Statistics.GetUnrestatedCount()
 	case pomonav1.GroupKind_GROUP_KIND_DECISION:
 		var result *statev1.DecisionResult
 		result, err = service.router.QueryDecisions(ctx, id,

@@ -162,6 +162,7 @@ func NewReportWithoutTrustees(status *pomonav1.GetStatusResponse) *Report {
 	}
 	report.addGroupAddition(status.GetGroupAddition())
 	report.addArchive(status)
+	report.addUnrestatedPatients(status.GetGroups())
 	report.addLedgerZones()
 	report.addAggregators(status)
 	return report

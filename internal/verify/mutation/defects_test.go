@@ -34,7 +34,7 @@ var (
 )
 
 var defects = []defect{
-	{"delegated_key_opened", "ledger/state/decision/open.go", []string{", group.checkKeyOwner(command.Id)", ""}, []check{growthSimulation}},
+	{"delegated_key_opened", "ledger/state/decision/open.go", []string{"group.checkKeyOwner(command.Id), ", ""}, []check{growthSimulation}},
 	{"stored_key_delegated", "ledger/state/decision/delegation.go", []string{"; found ||", "; found && false ||"}, []check{growthSimulation}},
 	{"reveal_before_commit", "ledger/state/decision/round.go", []string{
 		"round := study.CommittedRound\n",

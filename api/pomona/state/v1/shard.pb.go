@@ -100,6 +100,8 @@ type ShardCommand struct {
 	//	*ShardCommand_RestoreShard
 	//	*ShardCommand_CorrectPriorSpend
 	//	*ShardCommand_MigratePriorSpend
+	//	*ShardCommand_ConfirmPriorSpend
+	//	*ShardCommand_MoveUnrestated
 	//	*ShardCommand_ReserveBatch
 	Operation     isShardCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -242,6 +244,24 @@ func (x *ShardCommand) GetMigratePriorSpend() *MigratePriorSpend {
 	return nil
 }
 
+func (x *ShardCommand) GetConfirmPriorSpend() *ConfirmPriorSpend {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_ConfirmPriorSpend); ok {
+			return x.ConfirmPriorSpend
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetMoveUnrestated() *MoveUnrestated {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_MoveUnrestated); ok {
+			return x.MoveUnrestated
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetReserveBatch() *ReserveBatch {
 	if x != nil {
 		if x, ok := x.Operation.(*ShardCommand_ReserveBatch); ok {
@@ -299,6 +319,14 @@ type ShardCommand_MigratePriorSpend struct {
 	MigratePriorSpend *MigratePriorSpend `protobuf:"bytes,54,opt,name=migrate_prior_spend,json=migratePriorSpend,proto3,oneof"`
 }
 
+type ShardCommand_ConfirmPriorSpend struct {
+	ConfirmPriorSpend *ConfirmPriorSpend `protobuf:"bytes,55,opt,name=confirm_prior_spend,json=confirmPriorSpend,proto3,oneof"`
+}
+
+type ShardCommand_MoveUnrestated struct {
+	MoveUnrestated *MoveUnrestated `protobuf:"bytes,56,opt,name=move_unrestated,json=moveUnrestated,proto3,oneof"`
+}
+
 type ShardCommand_ReserveBatch struct {
 	ReserveBatch *ReserveBatch `protobuf:"bytes,60,opt,name=reserve_batch,json=reserveBatch,proto3,oneof"`
 }
@@ -324,6 +352,10 @@ func (*ShardCommand_RestoreShard) isShardCommand_Operation() {}
 func (*ShardCommand_CorrectPriorSpend) isShardCommand_Operation() {}
 
 func (*ShardCommand_MigratePriorSpend) isShardCommand_Operation() {}
+
+func (*ShardCommand_ConfirmPriorSpend) isShardCommand_Operation() {}
+
+func (*ShardCommand_MoveUnrestated) isShardCommand_Operation() {}
 
 func (*ShardCommand_ReserveBatch) isShardCommand_Operation() {}
 
@@ -1954,6 +1986,8 @@ type Balance struct {
 	// As in pomona.v1.GetBudgetResponse.
 	ExcessPriorSpendUnits uint64 `protobuf:"varint,10,opt,name=excess_prior_spend_units,json=excessPriorSpendUnits,proto3" json:"excess_prior_spend_units,omitempty"`
 	PriorSpendUnbounded   bool   `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
+	// As in pomona.v1.PersonPriorSpend. remaining_units is unaffected.
+	UnrestatedHospitals []string `protobuf:"bytes,12,rep,name=unrestated_hospitals,json=unrestatedHospitals,proto3" json:"unrestated_hospitals,omitempty"`
 	// The studies that statement omits because one query reads a bounded number of bytes.
 	UnreadStudies []*ChargingStudyRecord `protobuf:"bytes,20,rep,name=unread_studies,json=unreadStudies,proto3" json:"unread_studies,omitempty"`
 	// These are set only for a merged token.
@@ -2056,6 +2090,13 @@ func (x *Balance) GetPriorSpendUnbounded() bool {
 		return x.PriorSpendUnbounded
 	}
 	return false
+}
+
+func (x *Balance) GetUnrestatedHospitals() []string {
+	if x != nil {
+		return x.UnrestatedHospitals
+	}
+	return nil
 }
 
 func (x *Balance) GetUnreadStudies() []*ChargingStudyRecord {
@@ -2266,11 +2307,12 @@ func (*GetShardStatistics) Descriptor() ([]byte, []int) {
 }
 
 type ShardStatistics struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PatientCount  uint64                 `protobuf:"varint,1,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
-	HoldCount     uint64                 `protobuf:"varint,2,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	PatientCount    uint64                 `protobuf:"varint,1,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
+	HoldCount       uint64                 `protobuf:"varint,2,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
+	UnrestatedCount uint64                 `protobuf:"varint,3,opt,name=unrestated_count,json=unrestatedCount,proto3" json:"unrestated_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardStatistics) Reset() {
@@ -2313,6 +2355,13 @@ func (x *ShardStatistics) GetPatientCount() uint64 {
 func (x *ShardStatistics) GetHoldCount() uint64 {
 	if x != nil {
 		return x.HoldCount
+	}
+	return 0
+}
+
+func (x *ShardStatistics) GetUnrestatedCount() uint64 {
+	if x != nil {
+		return x.UnrestatedCount
 	}
 	return 0
 }
@@ -3271,6 +3320,130 @@ func (x *ShardPatient) GetPatientIndex() uint32 {
 	return 0
 }
 
+// ConfirmPriorSpend has the fields of pomona.v1.ConfirmPriorSpendRequest.
+type ConfirmPriorSpend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	All           bool                   `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmPriorSpend) Reset() {
+	*x = ConfirmPriorSpend{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmPriorSpend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmPriorSpend) ProtoMessage() {}
+
+func (x *ConfirmPriorSpend) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmPriorSpend.ProtoReflect.Descriptor instead.
+func (*ConfirmPriorSpend) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ConfirmPriorSpend) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *ConfirmPriorSpend) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+func (x *ConfirmPriorSpend) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+// MoveUnrestated moves a duplicate's unrestated enrollments to its kept token.
+// The first command adds them: a duplicate only answers with its kept token. The
+// second one removes them from the duplicate, and changes no other token.
+type MoveUnrestated struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenDigest   []byte                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	Hospitals     []string               `protobuf:"bytes,2,rep,name=hospitals,proto3" json:"hospitals,omitempty"`
+	Removes       bool                   `protobuf:"varint,3,opt,name=removes,proto3" json:"removes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveUnrestated) Reset() {
+	*x = MoveUnrestated{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveUnrestated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveUnrestated) ProtoMessage() {}
+
+func (x *MoveUnrestated) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveUnrestated.ProtoReflect.Descriptor instead.
+func (*MoveUnrestated) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *MoveUnrestated) GetTokenDigest() []byte {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return nil
+}
+
+func (x *MoveUnrestated) GetHospitals() []string {
+	if x != nil {
+		return x.Hospitals
+	}
+	return nil
+}
+
+func (x *MoveUnrestated) GetRemoves() bool {
+	if x != nil {
+		return x.Removes
+	}
+	return false
+}
+
 // CorrectPriorSpend has the fields of pomona.v1.CorrectPriorSpendRequest.
 type CorrectPriorSpend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3285,7 +3458,7 @@ type CorrectPriorSpend struct {
 
 func (x *CorrectPriorSpend) Reset() {
 	*x = CorrectPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3470,7 @@ func (x *CorrectPriorSpend) String() string {
 func (*CorrectPriorSpend) ProtoMessage() {}
 
 func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3483,7 @@ func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorrectPriorSpend.ProtoReflect.Descriptor instead.
 func (*CorrectPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CorrectPriorSpend) GetPatient() *ShardPatient {
@@ -3358,7 +3531,7 @@ type MigratePriorSpend struct {
 
 func (x *MigratePriorSpend) Reset() {
 	*x = MigratePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3543,7 @@ func (x *MigratePriorSpend) String() string {
 func (*MigratePriorSpend) ProtoMessage() {}
 
 func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3556,7 @@ func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigratePriorSpend.ProtoReflect.Descriptor instead.
 func (*MigratePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 type GetMigrationProgress struct {
@@ -3396,7 +3569,7 @@ type GetMigrationProgress struct {
 
 func (x *GetMigrationProgress) Reset() {
 	*x = GetMigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3581,7 @@ func (x *GetMigrationProgress) String() string {
 func (*GetMigrationProgress) ProtoMessage() {}
 
 func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3594,7 @@ func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMigrationProgress.ProtoReflect.Descriptor instead.
 func (*GetMigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetMigrationProgress) GetFirstSlot() uint32 {
@@ -3439,14 +3612,18 @@ type MigrationProgress struct {
 	// they absorb their duplicates' entries. Digests, concatenated.
 	AwaitingDigests []byte `protobuf:"bytes,2,opt,name=awaiting_digests,json=awaitingDigests,proto3" json:"awaiting_digests,omitempty"`
 	// Zero on the last page.
-	NextSlot      uint32 `protobuf:"varint,3,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextSlot uint32 `protobuf:"varint,3,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
+	// For GetMigrationProgress: the first duplicates that need MoveUnrestated. The
+	// list is empty until the shard has entered version 5.
+	UnrestatedDuplicateDigests []byte `protobuf:"bytes,4,opt,name=unrestated_duplicate_digests,json=unrestatedDuplicateDigests,proto3" json:"unrestated_duplicate_digests,omitempty"`
+	HasFifthVersion            bool   `protobuf:"varint,5,opt,name=has_fifth_version,json=hasFifthVersion,proto3" json:"has_fifth_version,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *MigrationProgress) Reset() {
 	*x = MigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3635,7 @@ func (x *MigrationProgress) String() string {
 func (*MigrationProgress) ProtoMessage() {}
 
 func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3648,7 @@ func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationProgress.ProtoReflect.Descriptor instead.
 func (*MigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MigrationProgress) GetRemainingSlotCount() uint32 {
@@ -3493,6 +3670,20 @@ func (x *MigrationProgress) GetNextSlot() uint32 {
 		return x.NextSlot
 	}
 	return 0
+}
+
+func (x *MigrationProgress) GetUnrestatedDuplicateDigests() []byte {
+	if x != nil {
+		return x.UnrestatedDuplicateDigests
+	}
+	return nil
+}
+
+func (x *MigrationProgress) GetHasFifthVersion() bool {
+	if x != nil {
+		return x.HasFifthVersion
+	}
+	return false
 }
 
 // TokenPriorSpend is the prior spend that was declared for one token at version 3.
@@ -3518,7 +3709,7 @@ type TokenPriorSpend struct {
 
 func (x *TokenPriorSpend) Reset() {
 	*x = TokenPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3721,7 @@ func (x *TokenPriorSpend) String() string {
 func (*TokenPriorSpend) ProtoMessage() {}
 
 func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3734,7 @@ func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPriorSpend.ProtoReflect.Descriptor instead.
 func (*TokenPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TokenPriorSpend) GetValues() []*PriorSpendValue {
@@ -3606,7 +3797,7 @@ type PriorSpendValue struct {
 
 func (x *PriorSpendValue) Reset() {
 	*x = PriorSpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3809,7 @@ func (x *PriorSpendValue) String() string {
 func (*PriorSpendValue) ProtoMessage() {}
 
 func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3822,7 @@ func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendValue.ProtoReflect.Descriptor instead.
 func (*PriorSpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PriorSpendValue) GetHospital() string {
@@ -3688,7 +3879,7 @@ type DeclarePriorSpend struct {
 
 func (x *DeclarePriorSpend) Reset() {
 	*x = DeclarePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3891,7 @@ func (x *DeclarePriorSpend) String() string {
 func (*DeclarePriorSpend) ProtoMessage() {}
 
 func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3904,7 @@ func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePriorSpend.ProtoReflect.Descriptor instead.
 func (*DeclarePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DeclarePriorSpend) GetHospital() string {
@@ -3794,7 +3985,7 @@ type OverlapSearch struct {
 
 func (x *OverlapSearch) Reset() {
 	*x = OverlapSearch{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3997,7 @@ func (x *OverlapSearch) String() string {
 func (*OverlapSearch) ProtoMessage() {}
 
 func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +4010,7 @@ func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapSearch.ProtoReflect.Descriptor instead.
 func (*OverlapSearch) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OverlapSearch) GetTokenCount() uint32 {
@@ -3887,7 +4078,7 @@ type PriorSpendDeclaration struct {
 
 func (x *PriorSpendDeclaration) Reset() {
 	*x = PriorSpendDeclaration{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4090,7 @@ func (x *PriorSpendDeclaration) String() string {
 func (*PriorSpendDeclaration) ProtoMessage() {}
 
 func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4103,7 @@ func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
 func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PriorSpendDeclaration) GetHospital() string {
@@ -3953,7 +4144,7 @@ type GetPatientPolicies struct {
 
 func (x *GetPatientPolicies) Reset() {
 	*x = GetPatientPolicies{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4156,7 @@ func (x *GetPatientPolicies) String() string {
 func (*GetPatientPolicies) ProtoMessage() {}
 
 func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4169,7 @@ func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPatientPolicies.ProtoReflect.Descriptor instead.
 func (*GetPatientPolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetPatientPolicies) GetHospital() string {
@@ -4005,7 +4196,7 @@ type ListHospitalBudgets struct {
 
 func (x *ListHospitalBudgets) Reset() {
 	*x = ListHospitalBudgets{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4208,7 @@ func (x *ListHospitalBudgets) String() string {
 func (*ListHospitalBudgets) ProtoMessage() {}
 
 func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4221,7 @@ func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHospitalBudgets.ProtoReflect.Descriptor instead.
 func (*ListHospitalBudgets) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListHospitalBudgets) GetHospital() string {
@@ -4068,7 +4259,7 @@ type MergeState struct {
 
 func (x *MergeState) Reset() {
 	*x = MergeState{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4271,7 @@ func (x *MergeState) String() string {
 func (*MergeState) ProtoMessage() {}
 
 func (x *MergeState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4284,7 @@ func (x *MergeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
 func (*MergeState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MergeState) GetTokenCount() uint32 {
@@ -4170,7 +4361,7 @@ type UpdateMerge struct {
 
 func (x *UpdateMerge) Reset() {
 	*x = UpdateMerge{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4373,7 @@ func (x *UpdateMerge) String() string {
 func (*UpdateMerge) ProtoMessage() {}
 
 func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +4386,7 @@ func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMerge.ProtoReflect.Descriptor instead.
 func (*UpdateMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UpdateMerge) GetTokenDigest() []byte {
@@ -4274,7 +4465,7 @@ type WithdrawPatients struct {
 
 func (x *WithdrawPatients) Reset() {
 	*x = WithdrawPatients{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4286,7 +4477,7 @@ func (x *WithdrawPatients) String() string {
 func (*WithdrawPatients) ProtoMessage() {}
 
 func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4299,7 +4490,7 @@ func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawPatients.ProtoReflect.Descriptor instead.
 func (*WithdrawPatients) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WithdrawPatients) GetHospital() string {
@@ -4327,7 +4518,7 @@ var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x1apomona/v1/priorspend.proto\"\x85\a\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x1apomona/v1/priorspend.proto\"\xa7\b\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
@@ -4339,7 +4530,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13declare_prior_spend\x184 \x01(\v2\".pomona.state.v1.DeclarePriorSpendH\x00R\x11declarePriorSpend\x12D\n" +
 	"\rrestore_shard\x18F \x01(\v2\x1d.pomona.state.v1.RestoreShardH\x00R\frestoreShard\x12T\n" +
 	"\x13correct_prior_spend\x185 \x01(\v2\".pomona.state.v1.CorrectPriorSpendH\x00R\x11correctPriorSpend\x12T\n" +
-	"\x13migrate_prior_spend\x186 \x01(\v2\".pomona.state.v1.MigratePriorSpendH\x00R\x11migratePriorSpend\x12D\n" +
+	"\x13migrate_prior_spend\x186 \x01(\v2\".pomona.state.v1.MigratePriorSpendH\x00R\x11migratePriorSpend\x12T\n" +
+	"\x13confirm_prior_spend\x187 \x01(\v2\".pomona.state.v1.ConfirmPriorSpendH\x00R\x11confirmPriorSpend\x12J\n" +
+	"\x0fmove_unrestated\x188 \x01(\v2\x1f.pomona.state.v1.MoveUnrestatedH\x00R\x0emoveUnrestated\x12D\n" +
 	"\rreserve_batch\x18< \x01(\v2\x1d.pomona.state.v1.ReserveBatchH\x00R\freserveBatchB\v\n" +
 	"\toperation\"\xe8\b\n" +
 	"\n" +
@@ -4486,7 +4679,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"GetBalance\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12+\n" +
-	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\x8a\a\n" +
+	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xbd\a\n" +
 	"\aBalance\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
@@ -4496,7 +4689,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\tstatement\x18\x06 \x01(\v2\x14.pomona.v1.StatementR\tstatement\x127\n" +
 	"\x18excess_prior_spend_units\x18\n" +
 	" \x01(\x04R\x15excessPriorSpendUnits\x122\n" +
-	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\x12K\n" +
+	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\x121\n" +
+	"\x14unrestated_hospitals\x18\f \x03(\tR\x13unrestatedHospitals\x12K\n" +
 	"\x0eunread_studies\x18\x14 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\runreadStudies\x121\n" +
 	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\x12;\n" +
 	"\x1adeclared_prior_spend_units\x183 \x01(\x04R\x17declaredPriorSpendUnits\x129\n" +
@@ -4514,11 +4708,12 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"held_units\x18\x02 \x01(\x04R\theldUnits\x12\x14\n" +
 	"\x05study\x18\x03 \x01(\tR\x05study\"\x14\n" +
-	"\x12GetShardStatistics\"U\n" +
+	"\x12GetShardStatistics\"\x80\x01\n" +
 	"\x0fShardStatistics\x12#\n" +
 	"\rpatient_count\x18\x01 \x01(\x04R\fpatientCount\x12\x1d\n" +
 	"\n" +
-	"hold_count\x18\x02 \x01(\x04R\tholdCount\"\x87\x04\n" +
+	"hold_count\x18\x02 \x01(\x04R\tholdCount\x12)\n" +
+	"\x10unrestated_count\x18\x03 \x01(\x04R\x0funrestatedCount\"\x87\x04\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rpatient_count\x18\x02 \x01(\rR\fpatientCount\x12-\n" +
@@ -4599,7 +4794,15 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\"V\n" +
 	"\fShardPatient\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12#\n" +
-	"\rpatient_index\x18\x02 \x01(\rR\fpatientIndex\"\xcd\x01\n" +
+	"\rpatient_index\x18\x02 \x01(\rR\fpatientIndex\"r\n" +
+	"\x11ConfirmPriorSpend\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\x12/\n" +
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"k\n" +
+	"\x0eMoveUnrestated\x12!\n" +
+	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x1c\n" +
+	"\thospitals\x18\x02 \x03(\tR\thospitals\x12\x18\n" +
+	"\aremoves\x18\x03 \x01(\bR\aremoves\"\xcd\x01\n" +
 	"\x11CorrectPriorSpend\x127\n" +
 	"\apatient\x18\x01 \x01(\v2\x1d.pomona.state.v1.ShardPatientR\apatient\x12\x19\n" +
 	"\bentry_id\x18\x02 \x01(\tR\aentryId\x12\x14\n" +
@@ -4610,11 +4813,13 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x11MigratePriorSpend\"5\n" +
 	"\x14GetMigrationProgress\x12\x1d\n" +
 	"\n" +
-	"first_slot\x18\x01 \x01(\rR\tfirstSlot\"\x8d\x01\n" +
+	"first_slot\x18\x01 \x01(\rR\tfirstSlot\"\xfb\x01\n" +
 	"\x11MigrationProgress\x120\n" +
 	"\x14remaining_slot_count\x18\x01 \x01(\rR\x12remainingSlotCount\x12)\n" +
 	"\x10awaiting_digests\x18\x02 \x01(\fR\x0fawaitingDigests\x12\x1b\n" +
-	"\tnext_slot\x18\x03 \x01(\rR\bnextSlot\"\x95\x02\n" +
+	"\tnext_slot\x18\x03 \x01(\rR\bnextSlot\x12@\n" +
+	"\x1cunrestated_duplicate_digests\x18\x04 \x01(\fR\x1aunrestatedDuplicateDigests\x12*\n" +
+	"\x11has_fifth_version\x18\x05 \x01(\bR\x0fhasFifthVersion\"\x95\x02\n" +
 	"\x0fTokenPriorSpend\x128\n" +
 	"\x06values\x18\x01 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x06values\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\rR\x05order\x12-\n" +
@@ -4710,7 +4915,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(SpendOrigin)(0),                         // 0: pomona.state.v1.SpendOrigin
 	(*ShardCommand)(nil),                     // 1: pomona.state.v1.ShardCommand
@@ -4748,38 +4953,40 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*SpendEntry)(nil),                       // 33: pomona.state.v1.SpendEntry
 	(*SpendValue)(nil),                       // 34: pomona.state.v1.SpendValue
 	(*ShardPatient)(nil),                     // 35: pomona.state.v1.ShardPatient
-	(*CorrectPriorSpend)(nil),                // 36: pomona.state.v1.CorrectPriorSpend
-	(*MigratePriorSpend)(nil),                // 37: pomona.state.v1.MigratePriorSpend
-	(*GetMigrationProgress)(nil),             // 38: pomona.state.v1.GetMigrationProgress
-	(*MigrationProgress)(nil),                // 39: pomona.state.v1.MigrationProgress
-	(*TokenPriorSpend)(nil),                  // 40: pomona.state.v1.TokenPriorSpend
-	(*PriorSpendValue)(nil),                  // 41: pomona.state.v1.PriorSpendValue
-	(*DeclarePriorSpend)(nil),                // 42: pomona.state.v1.DeclarePriorSpend
-	(*OverlapSearch)(nil),                    // 43: pomona.state.v1.OverlapSearch
-	(*PriorSpendDeclaration)(nil),            // 44: pomona.state.v1.PriorSpendDeclaration
-	(*GetPatientPolicies)(nil),               // 45: pomona.state.v1.GetPatientPolicies
-	(*ListHospitalBudgets)(nil),              // 46: pomona.state.v1.ListHospitalBudgets
-	(*MergeState)(nil),                       // 47: pomona.state.v1.MergeState
-	(*UpdateMerge)(nil),                      // 48: pomona.state.v1.UpdateMerge
-	(*WithdrawPatients)(nil),                 // 49: pomona.state.v1.WithdrawPatients
-	(*RestoreShard)(nil),                     // 50: pomona.state.v1.RestoreShard
-	(*v1.ListBudgetsRequest)(nil),            // 51: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 52: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 53: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.ListPriorSpendReviewsRequest)(nil),  // 54: pomona.v1.ListPriorSpendReviewsRequest
-	(*v1.Error)(nil),                         // 55: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 56: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 57: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 58: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 59: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 60: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 61: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 62: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 63: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.PersonPriorSpend)(nil),              // 64: pomona.v1.PersonPriorSpend
-	(*v1.ListPriorSpendReviewsResponse)(nil), // 65: pomona.v1.ListPriorSpendReviewsResponse
-	(*v1.Policy)(nil),                        // 66: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 67: pomona.v1.Statement
+	(*ConfirmPriorSpend)(nil),                // 36: pomona.state.v1.ConfirmPriorSpend
+	(*MoveUnrestated)(nil),                   // 37: pomona.state.v1.MoveUnrestated
+	(*CorrectPriorSpend)(nil),                // 38: pomona.state.v1.CorrectPriorSpend
+	(*MigratePriorSpend)(nil),                // 39: pomona.state.v1.MigratePriorSpend
+	(*GetMigrationProgress)(nil),             // 40: pomona.state.v1.GetMigrationProgress
+	(*MigrationProgress)(nil),                // 41: pomona.state.v1.MigrationProgress
+	(*TokenPriorSpend)(nil),                  // 42: pomona.state.v1.TokenPriorSpend
+	(*PriorSpendValue)(nil),                  // 43: pomona.state.v1.PriorSpendValue
+	(*DeclarePriorSpend)(nil),                // 44: pomona.state.v1.DeclarePriorSpend
+	(*OverlapSearch)(nil),                    // 45: pomona.state.v1.OverlapSearch
+	(*PriorSpendDeclaration)(nil),            // 46: pomona.state.v1.PriorSpendDeclaration
+	(*GetPatientPolicies)(nil),               // 47: pomona.state.v1.GetPatientPolicies
+	(*ListHospitalBudgets)(nil),              // 48: pomona.state.v1.ListHospitalBudgets
+	(*MergeState)(nil),                       // 49: pomona.state.v1.MergeState
+	(*UpdateMerge)(nil),                      // 50: pomona.state.v1.UpdateMerge
+	(*WithdrawPatients)(nil),                 // 51: pomona.state.v1.WithdrawPatients
+	(*RestoreShard)(nil),                     // 52: pomona.state.v1.RestoreShard
+	(*v1.ListBudgetsRequest)(nil),            // 53: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 54: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 55: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.ListPriorSpendReviewsRequest)(nil),  // 56: pomona.v1.ListPriorSpendReviewsRequest
+	(*v1.Error)(nil),                         // 57: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 58: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 59: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 60: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 61: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 62: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 63: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 64: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 65: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.PersonPriorSpend)(nil),              // 66: pomona.v1.PersonPriorSpend
+	(*v1.ListPriorSpendReviewsResponse)(nil), // 67: pomona.v1.ListPriorSpendReviewsResponse
+	(*v1.Policy)(nil),                        // 68: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 69: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	4,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -4787,87 +4994,90 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	10, // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
 	13, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
 	7,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
-	48, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
-	49, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
-	42, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
-	50, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
-	36, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
-	37, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
-	11, // 11: pomona.state.v1.ShardCommand.reserve_batch:type_name -> pomona.state.v1.ReserveBatch
-	16, // 12: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	17, // 13: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	51, // 14: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	45, // 15: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	46, // 16: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	52, // 17: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	21, // 18: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	53, // 19: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	8,  // 20: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	9,  // 21: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	19, // 22: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	35, // 23: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
-	54, // 24: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
-	38, // 25: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
-	55, // 26: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	56, // 27: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	57, // 28: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	18, // 29: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	58, // 30: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	59, // 31: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	22, // 32: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	60, // 33: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	61, // 34: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	62, // 35: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	63, // 36: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	64, // 37: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
-	65, // 38: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
-	39, // 39: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
-	12, // 40: pomona.state.v1.ShardResult.batch_exceptions:type_name -> pomona.state.v1.BatchException
-	66, // 41: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	6,  // 42: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	6,  // 43: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	6,  // 44: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	35, // 45: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
-	9,  // 46: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	10, // 47: pomona.state.v1.ReserveBatch.terms:type_name -> pomona.state.v1.Reserve
-	55, // 48: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
-	15, // 49: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	66, // 50: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	20, // 51: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	67, // 52: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	27, // 53: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	47, // 54: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	40, // 55: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	32, // 56: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	43, // 57: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	27, // 58: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	9,  // 59: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	66, // 60: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	24, // 61: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	28, // 62: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	32, // 63: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	44, // 64: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	40, // 65: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	43, // 66: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	41, // 67: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
-	47, // 68: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	33, // 69: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
-	0,  // 70: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
-	34, // 71: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
-	35, // 72: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
-	6,  // 73: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
-	41, // 74: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	40, // 75: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	47, // 76: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	6,  // 77: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	43, // 78: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	32, // 79: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
-	6,  // 80: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	50, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
+	51, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
+	44, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
+	52, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
+	38, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
+	39, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
+	36, // 11: pomona.state.v1.ShardCommand.confirm_prior_spend:type_name -> pomona.state.v1.ConfirmPriorSpend
+	37, // 12: pomona.state.v1.ShardCommand.move_unrestated:type_name -> pomona.state.v1.MoveUnrestated
+	11, // 13: pomona.state.v1.ShardCommand.reserve_batch:type_name -> pomona.state.v1.ReserveBatch
+	16, // 14: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	17, // 15: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	53, // 16: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	47, // 17: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	48, // 18: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	54, // 19: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	21, // 20: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	55, // 21: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	8,  // 22: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	9,  // 23: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	19, // 24: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	35, // 25: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
+	56, // 26: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
+	40, // 27: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
+	57, // 28: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	58, // 29: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	59, // 30: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	18, // 31: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	60, // 32: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	61, // 33: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	22, // 34: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	62, // 35: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	63, // 36: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	64, // 37: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	65, // 38: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	66, // 39: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
+	67, // 40: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
+	41, // 41: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
+	12, // 42: pomona.state.v1.ShardResult.batch_exceptions:type_name -> pomona.state.v1.BatchException
+	68, // 43: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	6,  // 44: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	6,  // 45: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	6,  // 46: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	35, // 47: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
+	9,  // 48: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	10, // 49: pomona.state.v1.ReserveBatch.terms:type_name -> pomona.state.v1.Reserve
+	57, // 50: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
+	15, // 51: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	68, // 52: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	20, // 53: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	69, // 54: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	27, // 55: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	49, // 56: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	42, // 57: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	32, // 58: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	45, // 59: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	27, // 60: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	9,  // 61: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	68, // 62: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	24, // 63: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	28, // 64: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	32, // 65: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	46, // 66: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	42, // 67: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	45, // 68: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	43, // 69: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	49, // 70: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	33, // 71: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
+	0,  // 72: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
+	34, // 73: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
+	6,  // 74: pomona.state.v1.ConfirmPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	35, // 75: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
+	6,  // 76: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	43, // 77: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	42, // 78: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	49, // 79: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	6,  // 80: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	45, // 81: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	32, // 82: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
+	6,  // 83: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -4888,6 +5098,8 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardCommand_RestoreShard)(nil),
 		(*ShardCommand_CorrectPriorSpend)(nil),
 		(*ShardCommand_MigratePriorSpend)(nil),
+		(*ShardCommand_ConfirmPriorSpend)(nil),
+		(*ShardCommand_MoveUnrestated)(nil),
 		(*ShardCommand_ReserveBatch)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[1].OneofWrappers = []any{
@@ -4914,7 +5126,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

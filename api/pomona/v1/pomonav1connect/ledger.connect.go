@@ -88,6 +88,9 @@ const (
 	// LedgerServiceCorrectPriorSpendProcedure is the fully-qualified name of the LedgerService's
 	// CorrectPriorSpend RPC.
 	LedgerServiceCorrectPriorSpendProcedure = "/pomona.v1.LedgerService/CorrectPriorSpend"
+	// LedgerServiceConfirmPriorSpendProcedure is the fully-qualified name of the LedgerService's
+	// ConfirmPriorSpend RPC.
+	LedgerServiceConfirmPriorSpendProcedure = "/pomona.v1.LedgerService/ConfirmPriorSpend"
 	// LedgerServiceListPriorSpendReviewsProcedure is the fully-qualified name of the LedgerService's
 	// ListPriorSpendReviews RPC.
 	LedgerServiceListPriorSpendReviewsProcedure = "/pomona.v1.LedgerService/ListPriorSpendReviews"
@@ -258,6 +261,8 @@ type LedgerServiceClient interface {
 	GetPriorSpend(context.Context, *v1.GetPriorSpendRequest) (*v1.GetPriorSpendResponse, error)
 	// Corrects or voids one entry of prior spend, with an access record. Operator.
 	CorrectPriorSpend(context.Context, *v1.CorrectPriorSpendRequest) (*v1.CorrectPriorSpendResponse, error)
+	// Confirms that prior spend of version 1 needs no restatement, with access records. Operator.
+	ConfirmPriorSpend(context.Context, *v1.ConfirmPriorSpendRequest) (*v1.ConfirmPriorSpendResponse, error)
 	// Lists one shard's persons whose prior spend may need a correction. Operator, auditor.
 	ListPriorSpendReviews(context.Context, *v1.ListPriorSpendReviewsRequest) (*v1.ListPriorSpendReviewsResponse, error)
 	// Reads one patient's budget, linearizably. Operator, auditor, hospital.
@@ -485,6 +490,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceCorrectPriorSpendProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("CorrectPriorSpend")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmPriorSpend: connect.NewClient[v1.ConfirmPriorSpendRequest, v1.ConfirmPriorSpendResponse](
+			httpClient,
+			baseURL+LedgerServiceConfirmPriorSpendProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ConfirmPriorSpend")),
 			connect.WithClientOptions(opts...),
 		),
 		listPriorSpendReviews: connect.NewClient[v1.ListPriorSpendReviewsRequest, v1.ListPriorSpendReviewsResponse](
@@ -763,6 +774,7 @@ type ledgerServiceClient struct {
 	mergePatients         *connect.Client[v1.MergePatientsRequest, v1.MergePatientsResponse]
 	getPriorSpend         *connect.Client[v1.GetPriorSpendRequest, v1.GetPriorSpendResponse]
 	correctPriorSpend     *connect.Client[v1.CorrectPriorSpendRequest, v1.CorrectPriorSpendResponse]
+	confirmPriorSpend     *connect.Client[v1.ConfirmPriorSpendRequest, v1.ConfirmPriorSpendResponse]
 	listPriorSpendReviews *connect.Client[v1.ListPriorSpendReviewsRequest, v1.ListPriorSpendReviewsResponse]
 	getBudget             *connect.Client[v1.GetBudgetRequest, v1.GetBudgetResponse]
 	listBudgets           *connect.Client[v1.ListBudgetsRequest, v1.ListBudgetsResponse]
@@ -972,6 +984,15 @@ func (c *ledgerServiceClient) GetPriorSpend(ctx context.Context, req *v1.GetPrio
 // CorrectPriorSpend calls pomona.v1.LedgerService.CorrectPriorSpend.
 func (c *ledgerServiceClient) CorrectPriorSpend(ctx context.Context, req *v1.CorrectPriorSpendRequest) (*v1.CorrectPriorSpendResponse, error) {
 	response, err := c.correctPriorSpend.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ConfirmPriorSpend calls pomona.v1.LedgerService.ConfirmPriorSpend.
+func (c *ledgerServiceClient) ConfirmPriorSpend(ctx context.Context, req *v1.ConfirmPriorSpendRequest) (*v1.ConfirmPriorSpendResponse, error) {
+	response, err := c.confirmPriorSpend.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1404,6 +1425,8 @@ type LedgerServiceHandler interface {
 	GetPriorSpend(context.Context, *v1.GetPriorSpendRequest) (*v1.GetPriorSpendResponse, error)
 	// Corrects or voids one entry of prior spend, with an access record. Operator.
 	CorrectPriorSpend(context.Context, *v1.CorrectPriorSpendRequest) (*v1.CorrectPriorSpendResponse, error)
+	// Confirms that prior spend of version 1 needs no restatement, with access records. Operator.
+	ConfirmPriorSpend(context.Context, *v1.ConfirmPriorSpendRequest) (*v1.ConfirmPriorSpendResponse, error)
 	// Lists one shard's persons whose prior spend may need a correction. Operator, auditor.
 	ListPriorSpendReviews(context.Context, *v1.ListPriorSpendReviewsRequest) (*v1.ListPriorSpendReviewsResponse, error)
 	// Reads one patient's budget, linearizably. Operator, auditor, hospital.
@@ -1627,6 +1650,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceCorrectPriorSpendProcedure,
 		svc.CorrectPriorSpend,
 		connect.WithSchema(ledgerServiceMethods.ByName("CorrectPriorSpend")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceConfirmPriorSpendHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceConfirmPriorSpendProcedure,
+		svc.ConfirmPriorSpend,
+		connect.WithSchema(ledgerServiceMethods.ByName("ConfirmPriorSpend")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListPriorSpendReviewsHandler := connect.NewUnaryHandlerSimple(
@@ -1921,6 +1950,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetPriorSpendHandler.ServeHTTP(w, r)
 		case LedgerServiceCorrectPriorSpendProcedure:
 			ledgerServiceCorrectPriorSpendHandler.ServeHTTP(w, r)
+		case LedgerServiceConfirmPriorSpendProcedure:
+			ledgerServiceConfirmPriorSpendHandler.ServeHTTP(w, r)
 		case LedgerServiceListPriorSpendReviewsProcedure:
 			ledgerServiceListPriorSpendReviewsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBudgetProcedure:
@@ -2088,6 +2119,10 @@ func (UnimplementedLedgerServiceHandler) GetPriorSpend(context.Context, *v1.GetP
 
 func (UnimplementedLedgerServiceHandler) CorrectPriorSpend(context.Context, *v1.CorrectPriorSpendRequest) (*v1.CorrectPriorSpendResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.CorrectPriorSpend is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ConfirmPriorSpend(context.Context, *v1.ConfirmPriorSpendRequest) (*v1.ConfirmPriorSpendResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.LedgerService.ConfirmPriorSpend is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListPriorSpendReviews(context.Context, *v1.ListPriorSpendReviewsRequest) (*v1.ListPriorSpendReviewsResponse, error) {

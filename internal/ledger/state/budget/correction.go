@@ -55,6 +55,7 @@ func (shard *Shard) describePriorSpend(index patient.Index) *pomonav1.PersonPrio
 	set := record.SpendEntries
 	person := &pomonav1.PersonPriorSpend{
 		PatientIndex: index, Policy: shard.policies[shard.policyIDs[patient.GetSlot(index)]], MergePending: isMergePending(record.Merge, set),
+		UnrestatedHospitals: shard.listUnrestatedHospitals(index),
 	}
 	person.TotalUnits, _ = sumEntries(set)
 	for position, entry := range set.Entries {
@@ -138,6 +139,7 @@ func (shard *Shard) listPriorSpendReviews(query *pomonav1.ListPriorSpendReviewsR
 	response := &pomonav1.ListPriorSpendReviewsResponse{
 		UnboundedCount: uint32(shard.withUnboundedEntry.GetCardinality()), MayRepeatCount: uint32(shard.withPossibleRepeat.GetCardinality()),
 		UnmigratedCount: shard.countUnmigratedSlots() + uint32(shard.awaitingEntries.GetCardinality()),
+		UnrestatedCount: shard.countUnrestated(shard.withUnrestated), UnrestatedCounts: shard.countUnrestatedByHospital(),
 	}
 	var indexes []patient.Index
 	indexes, response.NextSlot = shard.listPage(roaring.Or(shard.withUnboundedEntry, shard.withPossibleRepeat), query.FirstSlot)

@@ -54,6 +54,7 @@ func (shard *Shard) getAllowanceHistogram(query *pomonav1.GetAllowanceHistogramR
 		}
 	}
 	balances := shard.readBalances(0, len(shard.remainingUnits))
+	shard.visitUnrestatedSlots(0, uint32(len(balances)), func(slot uint32) { balances[slot] = 0 })
 	isDuplicate := func(slot uint32) bool {
 		return balances[slot] == 0 && shard.duplicates.Contains(patient.MakeIndex(shard.id, slot))
 	}

@@ -16,6 +16,7 @@ func TestHistogramCountsBothSidesOfEachEdge(t *testing.T) {
 		policyIDs:      []uint8{0, 0, 0, 0, 0, 0, 2, 2, 0, 0},
 		withdrawn:      patient.NewSet(8, 9),
 		duplicates:     patient.NewSet(),
+		withUnrestated: patient.NewSet(),
 	}
 	shard.policies[0], shard.policies[2] = &pomonav1.Policy{
 		CapacityUnits: 1000,

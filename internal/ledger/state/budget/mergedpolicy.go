@@ -46,6 +46,9 @@ func (shard *Shard) addDuplicatePolicies(index patient.Index, policyIDs []uint32
 // not modify the result.
 func (shard *Shard) selectExcludedPatients(costUnits []uint64) *patient.Set {
 	excluded := shard.withdrawn
+	if !shard.withUnrestated.IsEmpty() {
+		excluded = roaring.Or(excluded, shard.withUnrestated)
+	}
 	if len(shard.keptByDuplicatePolicy) == 0 {
 		return excluded
 	}

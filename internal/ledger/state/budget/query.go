@@ -37,6 +37,8 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 		Policy:           shard.policies[policyID],
 		RemainingUnits:   shard.readBalance(index),
 		ConsentWithdrawn: shard.withdrawn.Contains(index),
+
+		UnrestatedHospitals: shard.listUnrestatedHospitals(index),
 	}
 	for _, held := range shard.holdIndex.listHolds(index) {
 		balance.Holds = append(balance.Holds,
@@ -76,12 +78,16 @@ func (shard *Shard) listBudgets(query *pomonav1.ListBudgetsRequest) *statev1.Sha
 			heldUnits[slot-firstSlot] += held.record.CostUnits[shard.policyIDs[slot]]
 		}
 	}
+	remainingUnits := shard.readBalances(int(firstSlot), int(endSlot))
+	shard.visitUnrestatedSlots(firstSlot, endSlot, func(slot uint32) {
+		heldUnits[slot-firstSlot], remainingUnits[slot-firstSlot] = heldUnits[slot-firstSlot]+remainingUnits[slot-firstSlot], 0
+	})
 	withdrawn, firstIndex := patient.NewSet(), uint64(patient.MakeIndex(shard.id, 0))
 	withdrawn.AddRange(firstIndex+uint64(firstSlot), firstIndex+uint64(endSlot))
 	withdrawn.And(shard.withdrawn)
 	return &statev1.ShardResult{Budgets: &pomonav1.ListBudgetsResponse{
 		PolicyIds:      shard.policyIDs[firstSlot:endSlot],
-		RemainingUnits: shard.readBalances(int(firstSlot), int(endSlot)),
+		RemainingUnits: remainingUnits,
 		HeldUnits:      heldUnits,
 		PatientCount:   patientCount,
 		HoldCount:      uint32(shard.holds.Len()),

@@ -77,6 +77,9 @@ type Shard struct {
 	entryColumn          entryColumn
 	// withUnboundedEntry and withPossibleRepeat have the persons to review. See correction.go.
 	withUnboundedEntry, withPossibleRepeat *patient.Set
+	// unrestated is as in restatement.go, and withUnrestated is the union of its rows.
+	unrestated     *statestore.Table[string, *hospital]
+	withUnrestated *patient.Set
 	// migratedSlotCount is as in ShardRecord. awaitingEntries has the kept tokens whose finished merge is pending.
 	migratedSlotCount uint32
 	awaitingEntries   *patient.Set
@@ -150,6 +153,10 @@ func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.Shard
 		return shard.declareForwardedEntries(operation.DeclarePriorSpend)
 	case *statev1.ShardCommand_CorrectPriorSpend:
 		return shard.correctPriorSpend(operation.CorrectPriorSpend)
+	case *statev1.ShardCommand_ConfirmPriorSpend:
+		return shard.confirmPriorSpend(operation.ConfirmPriorSpend)
+	case *statev1.ShardCommand_MoveUnrestated:
+		return shard.moveUnrestated(operation.MoveUnrestated)
 	case *statev1.ShardCommand_MigratePriorSpend:
 		return shard.migratePriorSpend()
 	case *statev1.ShardCommand_RestoreShard:
@@ -206,8 +213,9 @@ func (shard *Shard) answerQuery(query *statev1.ShardQuery) *statev1.ShardResult 
 		return shard.listAccessRecords(operation.ListAccessRecords)
 	case *statev1.ShardQuery_GetStatistics:
 		return &statev1.ShardResult{Statistics: &statev1.ShardStatistics{
-			PatientCount: shard.CountPatients(),
-			HoldCount:    uint64(shard.holds.Len()),
+			PatientCount:    shard.CountPatients(),
+			HoldCount:       uint64(shard.holds.Len()),
+			UnrestatedCount: uint64(shard.countUnrestated(shard.withUnrestated)),
 		}}
 	default:
 		return reject(apierror.InvalidArgument, "shard query has no known operation")

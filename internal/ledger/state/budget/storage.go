@@ -31,6 +31,7 @@ import (
 //	"s" study name       ChargingStudyRecord
 //	"r", "t"             recent charges and totals by study; see statement.go
 //	"u", "v"             the charge log (cluster version 2); see chargelog.go
+//	"w" hospital name    HospitalRecord (cluster version 5); see restatement.go
 //	"a"                  the access log; see access.go
 const (
 	formatVersion = 1
@@ -165,7 +166,7 @@ func (shard *Shard) loadState() (err error) {
 		return err
 	}
 	return errors.Join(shard.loadMerges(), shard.loadDuplicatePolicies(), shard.loadRoundHolds(), shard.entryColumn.load(shard.store),
-		shard.loadColumns(int(header.PatientCount)))
+		shard.loadUnrestated(), shard.loadColumns(int(header.PatientCount)))
 }
 
 func (shard *Shard) loadColumns(patientCount int) error {
@@ -217,6 +218,7 @@ func (shard *Shard) Flush() {
 	shard.hospitals.Flush()
 	shard.declarers.Flush()
 	shard.sharers.Flush()
+	shard.unrestated.Flush()
 	shard.entryColumn.flush(shard.store)
 	shard.holds.Flush()
 	shard.cursors.Flush()

@@ -127,9 +127,18 @@ func (machine *Machine) enterVersion(version uint32) {
 		machine.stop(err)
 	}
 	if version > machine.version {
+		previous := machine.version
 		machine.version = version
 		WriteVersion(machine.store, version)
+		if upgrader, found := machine.StateMachine.(Upgrader); found {
+			upgrader.EnterVersion(previous, version)
+		}
 	}
+}
+
+// Upgrader is a state machine that changes its state in the command that raises its version.
+type Upgrader interface {
+	EnterVersion(previous, version uint32)
 }
 
 // ListCriticalTables implements [statestore.CriticalTableLister].

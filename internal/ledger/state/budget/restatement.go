@@ -1,0 +1,153 @@
+package budget
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+)
+
+// Version 1 kept only the prior spend of a patient's first enrollment, so the total of its patients has no upper bound. From
+// version 5 a patient is denied while any hospital's enrollment of that time is unrestated. It is restated by an import that has
+// prior spend and no spend ID, or by the operator's confirmation.
+//
+// Every enrollment since version 2 has an access record. So those of version 1 that no hospital has repeated are the
+// ones without a record, which the shard lists once, when it enters version 5. The empty name is the operator.
+//
+//	"w" hospital name   HospitalRecord, with the patients whose enrollment is unrestated. No row is empty.
+const unrestatedPrefix = 'w'
+
+// EnterVersion implements [versioned.Upgrader].
+func (shard *Shard) EnterVersion(previous, version uint32) {
+	if previous < clusterversion.Fifth && version >= clusterversion.Fifth {
+		shard.findUnrestatedEnrollments()
+	}
+}
+
+func (shard *Shard) findUnrestatedEnrollments() {
+	// The operator has no row of patients, and has enrolled those whom no hospital has.
+	ofOperator := patient.NewSet()
+	for slot := range shard.iteratePatientSlots {
+		ofOperator.Add(patient.MakeIndex(shard.id, slot))
+	}
+	for _, row := range shard.hospitals.SelectAll() {
+		ofOperator.AndNot(row.patients)
+		modifyHospital(shard.unrestated, row.name).patients = row.patients.Clone()
+	}
+	modifyHospital(shard.unrestated, "").patients = ofOperator
+	shard.store.Scan([]byte{accessPrefix}, []byte{accessPrefix + 1}, func(_, encoded []byte) bool {
+		var record pomonav1.AccessRecord
+		if err := proto.Unmarshal(encoded, &record); err != nil {
+			panic(fmt.Sprintf("budget shard %d: an access record is corrupt: %v", shard.id, err))
+		}
+		if row := shard.unrestated.Get(record.Hospital); record.Kind == pomonav1.AccessKind_ACCESS_KIND_ENROLLMENT && row != nil && !row.patients.IsEmpty() {
+			row.patients.AndNot(patient.OpenPackedSet(record.PatientSet).Unpack())
+		}
+		return true
+	})
+	shard.indexUnrestated()
+}
+
+func (shard *Shard) loadUnrestated() (err error) {
+	codec := hospitalCodec
+	codec.Prefix = unrestatedPrefix
+	if shard.unrestated, err = statestore.OpenTable(shard.store, codec); err == nil {
+		shard.indexUnrestated()
+	}
+	return err
+}
+
+// indexUnrestated follows each change of the rows. It builds their union from its members, because the containers of an excluded
+// set can affect the encoding of an admitted one, and must not depend on a restart.
+func (shard *Shard) indexUnrestated() {
+	var sets []*patient.Set
+	for _, row := range shard.unrestated.SelectAll() {
+		if sets = append(sets, row.patients); row.patients.IsEmpty() {
+			shard.unrestated.Delete(row.name)
+		}
+	}
+	shard.withUnrestated = patient.NewSet(roaring.FastOr(sets...).ToArray()...)
+}
+
+// recordRestatement takes the indexes that command has enrolled.
+func (shard *Shard) recordRestatement(command *statev1.Enroll, indexes []patient.Index) {
+	// A file without the column may be only the hospital's list of patients, and version 1 had no spend IDs.
+	if shard.unrestated.Get(command.Hospital) != nil && len(command.PriorSpendUnits) > 0 && command.SpendId == "" {
+		modifyHospital(shard.unrestated, command.Hospital).patients.AndNot(patient.NewSet(indexes...))
+		shard.indexUnrestated()
+	}
+}
+
+func (shard *Shard) confirmPriorSpend(command *statev1.ConfirmPriorSpend) *statev1.ShardResult {
+	for _, row := range shard.unrestated.Select(func(row *hospital) bool { return command.All || row.name == command.Hospital }) {
+		record := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CONFIRMATION, Hospital: row.name}
+		shard.recordAccess(command.Caller, record, row.patients.ToArray()...)
+		shard.unrestated.Delete(row.name)
+	}
+	shard.indexUnrestated()
+	return &statev1.ShardResult{}
+}
+
+// moveUnrestated applies either step of the move from a duplicate to its kept token.
+func (shard *Shard) moveUnrestated(command *statev1.MoveUnrestated) *statev1.ShardResult {
+	index, rejection := shard.findOnePatient(command.TokenDigest, "")
+	if rejection != nil {
+		return rejection
+	}
+	isDuplicate := shard.duplicates.Contains(index)
+	if isDuplicate != command.Removes {
+		return &statev1.ShardResult{KeptDigests: shard.readKeptDigest(index)}
+	}
+	for _, name := range command.Hospitals {
+		setMember(modifyHospital(shard.unrestated, name).patients, index, !isDuplicate)
+	}
+	shard.indexUnrestated()
+	return &statev1.ShardResult{}
+}
+
+// listUnrestatedHospitals returns sorted names.
+func (shard *Shard) listUnrestatedHospitals(index patient.Index) []string {
+	if !shard.withUnrestated.Contains(index) {
+		return nil
+	}
+	return listHospitalNames(shard.unrestated, index)
+}
+
+// countUnrestated counts the persons of patients, whose duplicates are counted at their kept tokens.
+func (shard *Shard) countUnrestated(patients *patient.Set) uint32 {
+	return uint32(patients.GetCardinality() - patients.AndCardinality(shard.duplicates))
+}
+
+func (shard *Shard) countUnrestatedByHospital() (counts []*pomonav1.UnrestatedCount) {
+	for _, row := range shard.unrestated.SelectAll() {
+		counts = append(counts, &pomonav1.UnrestatedCount{Hospital: row.name, PatientCount: shard.countUnrestated(row.patients)})
+	}
+	return slices.DeleteFunc(counts, func(count *pomonav1.UnrestatedCount) bool { return count.PatientCount == 0 })
+}
+
+// visitUnrestatedSlots visits the slots from firstSlot to endSlot whose patients are denied.
+func (shard *Shard) visitUnrestatedSlots(firstSlot, endSlot uint32, visit func(slot uint32)) {
+	shard.withUnrestated.Iterate(func(index patient.Index) bool {
+		slot := patient.GetSlot(index)
+		if firstSlot <= slot && slot < endSlot {
+			visit(slot)
+		}
+		return slot < endSlot
+	})
+}
+
+// listUnrestatedDuplicates returns one page of the duplicates that have yet to be moved. A move removes its duplicate from it.
+func (shard *Shard) listUnrestatedDuplicates() (digests []byte) {
+	indexes, _ := shard.listPage(roaring.And(shard.withUnrestated, shard.duplicates), 0)
+	for _, index := range indexes {
+		digests = append(digests, shard.directory.digests[patient.GetSlot(index)][:]...)
+	}
+	return digests
+}

@@ -6,5 +6,5 @@
 - **Fix:** From version 5, the command that drops a record stores a 20-byte digest of each key that its time does not refuse, and an opening with such a key is stale. The sealer reads the keys that version 4 dropped from the archive, newest first.
 - **Rejected:** Refusing every key that is no UUIDv7, which breaks the manual's own examples. Searching the archive at each reservation, which would put remote reads on every new key, and fail all of them for one lost segment. A Bloom filter, which would refuse some new keys.
 - **Cost:** One entry of 22 bytes, before the store's overhead, for each such key, for good. Once records are dropped, a new key costs its coordinator one more lookup; the replicas skip it, as they do the search of the history. A program that meant to use one key again after the window is refused.
-- **Limit:** A key that version 4 dropped can be used again until the sealer has read its segment. A lost segment stops that reading until it is restored.
-- **Tests:** `TestDroppedKeyOpensNoSecondTransaction`, `TestKeysWithATimeTakeNoSpace`, `TestRetriesAfterTheWindowFindTheCommit`.
+- **What failed:** The first fix left version 4's keys unprotected until the sealer reached them, and for good behind a lost segment. A model tester charged one twice right after an upgrade. So until a group has remembered all, the coordinator searches the archive for each key without a time. A lost segment prolongs those searches, and refuses only the keys that its index names.
+- **Tests:** `TestDroppedKeyOpensNoSecondTransaction`, `TestForgottenKeyIsSearchedInTheArchive`, `TestKeysWithATimeTakeNoSpace`, `TestRetriesAfterTheWindowFindTheCommit`.

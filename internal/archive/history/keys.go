@@ -9,17 +9,18 @@ import (
 
 // rememberKeys gives the group the keys of the newest segment that version 4 has dropped, and that it has not remembered yet.
 func (sealer *Sealer) rememberKeys(ctx context.Context, state *statev1.HistoryPage) (hasWorked bool, err error) {
-	if state.ForgottenCount == 0 {
+	endPosition := decision.CountForgottenRecords(state.Sealed)
+	if endPosition == 0 || !state.HasFifthVersion {
 		return false, nil
 	}
 	store, _ := sealer.OpenStore(ctx)
 	// The scrub repairs a damaged copy.
 	reader := NewReader(func(uint32) Store { return store }, func(uint32, *statev1.HistoryObject) {})
-	source, err := (&lookup{Reader: reader, store: store, sealed: state.Sealed}).readSegmentAt(ctx, state.ForgottenCount-1)
+	source, err := (&lookup{Reader: reader, store: store, sealed: state.Sealed}).readSegmentAt(ctx, endPosition-1)
 	if err != nil {
 		return false, err
 	}
-	command := &statev1.RememberKeys{FirstPosition: source.firstPosition, EndPosition: state.ForgottenCount}
+	command := &statev1.RememberKeys{FirstPosition: source.firstPosition, EndPosition: endPosition}
 	for _, encoded := range source.records[:command.EndPosition-command.FirstPosition] {
 		record, err := decodeRecord(encoded)
 		if err != nil {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -139,5 +141,45 @@ func TestDropChangesNoKeysOwner(t *testing.T) {
 	}
 	for _, open := range kept {
 		f.compareQuery(&statev1.FindOwner{Name: open.Id.Key, Hospital: open.Id.Hospital, IsTransaction: true})
+	}
+}
+
+// CheckForgottenKeys tests the function that newCheck returns. It is exported because the coordinator imports this package.
+func CheckForgottenKeys(t *testing.T, newCheck func(QueryFunc) func(context.Context, *pomonav1.TransactionID) error) {
+	f := newTwins(t, 1, 2, smallWindow)
+	f.enterVersion(clusterversion.Fourth)
+	f.setSaltKey()
+	var callCount int
+	checkKey := newCheck(func(ctx context.Context, query *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
+		callCount++
+		return f.querySealing(ctx, query)
+	})
+	unused := f.makeOpening("unused")
+	testutil.RequireNoError(t, checkKey(t.Context(), unused.Id))
+	openings := f.commitKeys(makeKeyWithoutTime)
+	testutil.RequireNoError(t, f.runSealer())
+	f.enterVersion(clusterversion.Fifth)
+
+	// The oldest segment has the first two keys.
+	name := f.locations[0].findName("segment")
+	intact := f.locations[0].objects[name]
+	f.damageObject("segment", 0, 1)
+	for number, open := range openings {
+		err := checkKey(t.Context(), open.Id)
+		if isDropped := uint64(number) < f.getState().Sealed.DroppedPosition; (err != nil) != isDropped ||
+			isDropped && (apierror.GetReason(err) == apierror.Stale) != (number >= 2) {
+			t.Errorf("the error for key %d is %v, expected one exactly for a dropped key (%t), and a stale key unless its segment is lost", number, err, isDropped)
+		}
+	}
+	testutil.RequireNoError(t, checkKey(t.Context(), unused.Id))
+
+	f.locations[0].objects[name] = intact
+	testutil.RequireNoError(t, f.runSealer())
+	callCount = 0
+	for range 2 {
+		testutil.RequireNoError(t, checkKey(t.Context(), unused.Id))
+	}
+	if callCount != 1 {
+		t.Errorf("two checks have made %d calls after every key was remembered, expected 1", callCount)
 	}
 }

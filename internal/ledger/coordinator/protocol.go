@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/patient"
 )
@@ -30,6 +32,8 @@ type Protocol struct {
 	layout      sharding.Layout
 	// bases has the set that each shard last admitted for each study through this process.
 	bases patient.SetCache[baseKey]
+	// remembersAllKeys is indexed by decision group, and is true once the group is known to refuse every dropped key by itself.
+	remembersAllKeys [budget.MaxDecisionGroupCount]atomic.Bool
 }
 
 // NewProtocol returns the protocol of one process.

@@ -19,6 +19,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -111,6 +112,11 @@ func (service *Service) reserveBudget(
 	}
 	if err := service.ensureSaltKey(ctx, group); err != nil {
 		return nil, err
+	}
+	if service.members.Placements.GetClusterVersion() >= clusterversion.Fifth {
+		if err := service.coordinator.CheckForgottenKey(ctx, id); err != nil {
+			return nil, err
+		}
 	}
 	reservation, err := service.coordinator.ReserveDirectTransaction(markSampling(ctx, request.Mechanism), group, &statev1.OpenTransaction{
 		Id:             id,

@@ -684,12 +684,10 @@ type HistoryPage struct {
 	AccessRecords [][]byte `protobuf:"bytes,5,rep,name=access_records,json=accessRecords,proto3" json:"access_records,omitempty"`
 	Sequences     []uint64 `protobuf:"varint,6,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	// The queues that are not empty, in order of shard.
-	Queues []*QueueRange `protobuf:"bytes,7,rep,name=queues,proto3" json:"queues,omitempty"`
-	// The dropped records before this position need RememberKeys. It is zero
-	// before the group has entered version 5.
-	ForgottenCount uint64 `protobuf:"varint,8,opt,name=forgotten_count,json=forgottenCount,proto3" json:"forgotten_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Queues          []*QueueRange `protobuf:"bytes,7,rep,name=queues,proto3" json:"queues,omitempty"`
+	HasFifthVersion bool          `protobuf:"varint,9,opt,name=has_fifth_version,json=hasFifthVersion,proto3" json:"has_fifth_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HistoryPage) Reset() {
@@ -771,11 +769,11 @@ func (x *HistoryPage) GetQueues() []*QueueRange {
 	return nil
 }
 
-func (x *HistoryPage) GetForgottenCount() uint64 {
+func (x *HistoryPage) GetHasFifthVersion() bool {
 	if x != nil {
-		return x.ForgottenCount
+		return x.HasFifthVersion
 	}
-	return 0
+	return false
 }
 
 // QueueRange is the half-open range of the decisions that a shard has yet to
@@ -1004,7 +1002,7 @@ const file_pomona_state_v1_history_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xcc\x02\n" +
+	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xcf\x02\n" +
 	"\vHistoryPage\x126\n" +
 	"\x06sealed\x18\x01 \x01(\v2\x1e.pomona.state.v1.SealedHistoryR\x06sealed\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12%\n" +
@@ -1012,8 +1010,8 @@ const file_pomona_state_v1_history_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12%\n" +
 	"\x0eaccess_records\x18\x05 \x03(\fR\raccessRecords\x12\x1c\n" +
 	"\tsequences\x18\x06 \x03(\x04R\tsequences\x123\n" +
-	"\x06queues\x18\a \x03(\v2\x1b.pomona.state.v1.QueueRangeR\x06queues\x12'\n" +
-	"\x0fforgotten_count\x18\b \x01(\x04R\x0eforgottenCount\"l\n" +
+	"\x06queues\x18\a \x03(\v2\x1b.pomona.state.v1.QueueRangeR\x06queues\x12*\n" +
+	"\x11has_fifth_version\x18\t \x01(\bR\x0fhasFifthVersion\"l\n" +
 	"\n" +
 	"QueueRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +

@@ -571,10 +571,15 @@ func (m *HistoryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ForgottenCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenCount))
+	if m.HasFifthVersion {
 		i--
-		dAtA[i] = 0x40
+		if m.HasFifthVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Queues) > 0 {
 		for iNdEx := len(m.Queues) - 1; iNdEx >= 0; iNdEx-- {
@@ -1098,8 +1103,8 @@ func (m *HistoryPage) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ForgottenCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgottenCount))
+	if m.HasFifthVersion {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2777,11 +2782,11 @@ func (m *HistoryPage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
+		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFifthVersion", wireType)
 			}
-			m.ForgottenCount = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2791,11 +2796,12 @@ func (m *HistoryPage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ForgottenCount |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.HasFifthVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,14 @@ import (
 //	"k" digest:20   one byte
 //
 // Version 4 remembered no key, so the sealer reads its dropped records from the archive, newest first, and proposes RememberKeys.
+// Until it has read all, the coordinator searches the archive before an opening.
 const droppedKeyPrefix = 'k'
+
+// HasKeyTime reports whether key is a UUIDv7.
+func HasKeyTime(key string) bool {
+	_, hasTime := parseKeyTime(key)
+	return hasTime
+}
 
 // IsKeyOlder reports whether key has a time, and that is before minTimeUnixMs. Zero stands for no bound.
 func IsKeyOlder(key string, minTimeUnixMs int64) bool {
@@ -36,13 +43,13 @@ func (group *Group) rememberDroppedKeys(records []*pomonav1.AuditRecord) {
 	group.sealed.RememberedCount += uint64(len(records))
 }
 
-// countForgottenRecords returns the position before which the keys of dropped records are not remembered yet.
-func (group *Group) countForgottenRecords() uint64 {
-	return group.sealed.DroppedPosition - group.sealed.RememberedCount
+// CountForgottenRecords returns the position before which the keys of dropped records are not remembered yet.
+func CountForgottenRecords(sealed *statev1.SealedHistory) uint64 {
+	return sealed.GetDroppedPosition() - sealed.GetRememberedCount()
 }
 
 func (group *Group) rememberKeys(command *statev1.RememberKeys) *statev1.DecisionResult {
-	if endPosition := group.countForgottenRecords(); command.EndPosition != endPosition || command.FirstPosition > endPosition {
+	if endPosition := CountForgottenRecords(group.sealed); command.EndPosition != endPosition || command.FirstPosition > endPosition {
 		return reject(apierror.Stale, "first_position is %d and end_position %d, expected a range that ends at %d",
 			command.FirstPosition, command.EndPosition, endPosition)
 	}

@@ -35,7 +35,7 @@ func (recent *recentSubjects) mayHaveRecord(named subject, firstPosition uint64)
 // searchedRecordCount to a GrantedOpening.
 func (group *Group) SearchTransaction(id *pomonav1.TransactionID) (searchedRecordCount uint64, found bool) {
 	_, found = group.findTransaction(MakeTransactionSubject(id))
-	if found = found || group.isKeyRemembered(id); group.countForgottenRecords() > 0 {
+	if found = found || group.isKeyRemembered(id); CountForgottenRecords(group.sealed) > 0 {
 		// The search has missed these records, and RememberKeys may add the key before its opening is applied.
 		return 0, found
 	}

@@ -232,9 +232,7 @@ func (group *Group) readHistoryPage(query *statev1.ReadHistory) *statev1.Decisio
 		return reject(apierror.Stale, "the records from position %d and sequence number %d are dropped", query.FirstPosition, query.FirstSequence)
 	}
 	page := &statev1.HistoryPage{Sealed: group.sealed, RecordCount: group.historyLength, FloorSequence: group.floorSequence, Queues: group.ListQueues()}
-	if group.hasFifthVersion() {
-		page.ForgottenCount = group.countForgottenRecords()
-	}
+	page.HasFifthVersion = group.hasFifthVersion()
 	var recordBytes, accessBytes int
 	group.scanRecords(query.FirstPosition, query.EndPosition, func(encoded []byte) bool {
 		page.Records, recordBytes = append(page.Records, encoded), recordBytes+len(encoded)

@@ -54,6 +54,7 @@ func TestDeploymentOfFourthReleaseOpens(t *testing.T) {
 	testutil.WaitUntil(t, "the cluster has this release's version", func() bool {
 		return cluster.waitForRecovery().ClusterVersion == clusterversion.Current
 	})
+	cluster.checkNobodyIsUnrestated()
 	cluster.checkFourthReleaseState(truth, 0)
 	// An approval is bound to its file, so a copy is suspended.
 	approvals := bytes.Replace(testutil.Must(cluster.runCommand("agent-0", "agent", "approvals")), []byte(",\n      \"suspended\": true"), nil, 1)

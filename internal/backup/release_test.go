@@ -73,6 +73,16 @@ func (cluster *fixture) checkBudgets(truth lostLedger) {
 	}
 }
 
+// checkNobodyIsUnrestated is for a ledger that began after version 1.
+func (cluster *fixture) checkNobodyIsUnrestated() {
+	// A confirmation brings every shard to version 5, and this one names no hospital of the ledger.
+	output := testutil.Must(cluster.runCommand("admin", "patients", "prior-spend", "confirm", "--hospital=absent"))
+	var result map[string]int
+	if err := json.Unmarshal(output, &result); err != nil || len(result) != 2 || result["confirmed_count"]+result["unrestated_count"] != 0 {
+		cluster.t.Errorf("the confirmation printed %s, expected two counts of 0", output)
+	}
+}
+
 func TestBackupOfAnEarlierReleaseRestoresAndArchives(t *testing.T) {
 	for _, version := range []int{2, 3} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
@@ -90,6 +100,7 @@ func TestBackupOfAnEarlierReleaseRestoresAndArchives(t *testing.T) {
 
 			report := testutil.Must(cluster.prepareReleasedBackup(truth))
 			cluster.restoreNodes(cluster.LedgerNodes, repositoryFlags...)
+			cluster.checkNobodyIsUnrestated()
 			cluster.checkBudgets(truth)
 			if study := cluster.getStudy(); study.State != pomonav1.StudyState_STUDY_STATE_PAUSED || study.CurrentRound <= truth.LatestVersion {
 				t.Errorf("study is %v, expected it to be paused after version %d", study, truth.LatestVersion)

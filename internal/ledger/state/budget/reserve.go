@@ -98,6 +98,7 @@ func (shard *Shard) addHold(command *statev1.Reserve) (*hold, *statev1.ShardResu
 		command.ExhaustedCount = shard.countExhausted(denied, named.CountMembers(), command.CostUnits)
 		if shard.hasFifthVersion() {
 			command.HeldCount = uint64(len(denied)) - command.ExhaustedCount
+			command.ExhaustedCount += shard.countAwaitingPatients(excluded)
 		}
 	}
 	// The hold's set shares memory with its record, and never with buffer.

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -52,6 +53,16 @@ func (shard *Shard) findUnrestatedEnrollments() {
 		}
 		return true
 	})
+	if len(shard.readGaps()) > 0 {
+		// A restore of version 2 or 3 has enrolled its gap's patients with neither a hospital nor a record. Version 1's precede them.
+		var endIndex uint64
+		for row := range shard.unrestated.IterateUnordered() {
+			if row.name != "" && !row.patients.IsEmpty() {
+				endIndex = max(endIndex, uint64(row.patients.Maximum()))
+			}
+		}
+		ofOperator.RemoveRange(endIndex, math.MaxUint32+1)
+	}
 	shard.indexUnrestated()
 }
 
@@ -123,6 +134,20 @@ func (shard *Shard) listUnrestatedHospitals(index patient.Index) []string {
 // countUnrestated counts the persons of patients, whose duplicates are counted at their kept tokens.
 func (shard *Shard) countUnrestated(patients *patient.Set) uint32 {
 	return uint32(patients.GetCardinality() - patients.AndCardinality(shard.duplicates))
+}
+
+// countAwaitingPatients counts those of excluded whom only a restatement would admit. They are in a study's denied fraction,
+// so that it pauses rather than train without them.
+func (shard *Shard) countAwaitingPatients(excluded []patient.Index) (count uint64) {
+	if shard.withUnrestated.IsEmpty() {
+		return 0
+	}
+	for _, index := range excluded {
+		if shard.withUnrestated.Contains(index) && !shard.withdrawn.Contains(index) {
+			count++
+		}
+	}
+	return count
 }
 
 func (shard *Shard) countUnrestatedByHospital() (counts []*pomonav1.UnrestatedCount) {

@@ -94,3 +94,26 @@ func TestConfirmationCoversOnlyItsHospital(t *testing.T) {
 		t.Errorf("the access records are %v, expected one for each hospital and the operator", records)
 	}
 }
+
+func TestUnrestatedPatientsCountAsExhausted(t *testing.T) {
+	shard := newTestShard(t, 3)
+	shard.raiseVersion(clusterversion.Fifth)
+	shard.importPatients("north", []int{0}, []uint64{0}, "")
+	shard.mustApply(makeWithdrawal("", 1))
+	command := makeReserve(0, 1, makeSet(0, 1, 2))
+	command.GetReserve().CountsExhausted = true
+	if result := shard.mustApply(command); result.ExhaustedCount != 1 || result.HeldCount != 0 {
+		t.Errorf("the result is {%v}, expected only patient 2 to count as exhausted", result)
+	}
+}
+
+func TestPatientOfARestoredGapAwaitsNoRestatement(t *testing.T) {
+	// Patient 0 is the operator's and patient 1 north's, at version 1. A restore of version 3 enrolls patient 2.
+	shard := newTestShard(t, 0)
+	shard.mustApply(makeEnroll("", testPolicy, []int{0}, nil))
+	shard.mustApply(makeEnroll("north", testPolicy, []int{1}, nil))
+	shard.mustApply(makeEnroll("", testPolicy, []int{2}, nil))
+	shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(&statev1.GapHistoryRecord{Gaps: []*statev1.GapRecord{{FirstRetiredSlot: 3}}}))
+	shard.raiseVersion(clusterversion.Fifth)
+	shard.expectDenied(0, 1)
+}

@@ -13,6 +13,7 @@
 //	location.go     one location's checks and failures
 //	growth.go       the decision groups that were added to the running ledger
 //	independence.go a location counts once, and never inside a data directory
+//	lostlocation.go the return of a location that was dropped as lost
 //	settings.go     runs the changes of package locationchange
 //
 // docs/contributor/archive.md explains the protocol.

@@ -22,8 +22,8 @@ const (
 	DefaultUnarchivedBillionths = archive.BillionthsPerShare / 1000
 	// MaxUnarchivedShare bounds max_unarchived_share, which each restore charges to every patient.
 	MaxUnarchivedShare = 0.01
-	// lostCheckInterval separates two looks for the return of a lost location.
-	lostCheckInterval = 5 * time.Second
+	// hungRemovalDelay follows a removal whose storage call was abandoned, and may hold a thread. A repeated command ends it.
+	hungRemovalDelay = time.Hour
 )
 
 func (archiver *Archiver) newProtocol() locationchange.Protocol {
@@ -80,26 +80,28 @@ func (archiver *Archiver) leadSettings(ctx context.Context) {
 		}
 	})
 	startLoop(failureDelay, func(current *statev1.Placement) {
+		hasHung := false
 		for _, listed := range current.Archive.GetLocations() {
 			if listed.Removal == nil {
 				continue
 			}
 			// The settings keep the first error, and the status shows it.
-			if err := archiver.stopIfFenced(protocol.CompleteRemoval(ctx, listed.Id)); listed.Removal.Error == "" {
+			err := archiver.stopIfFenced(protocol.CompleteRemoval(ctx, listed.Id))
+			if hasHung = hasHung || errors.Is(err, context.DeadlineExceeded); listed.Removal.Error == "" {
 				archiver.reportFailure(ctx, "the removal of an archive location has failed, and will be repeated", err)
 			}
 		}
+		if latest, changed := archiver.placements.WatchPlacement(); hasHung && latest.Version == current.Version {
+			sleep(ctx, hungRemovalDelay, changed)
+		}
 	})
 	startLoop(failureDelay, func(*statev1.Placement) { archiver.publishRecords(ctx, versionsByID) })
+	isWatched := map[uint64]bool{}
 	startLoop(lostCheckInterval, func(current *statev1.Placement) {
 		for _, former := range current.Archive.GetFormerLocations() {
-			if former.Removal != nil {
-				continue
-			}
-			// A lost location is expected to fail. If it has a fence beside its marker, a restore has started from it.
-			isRedirected, err := protocol.RedirectLostLocation(ctx, current, former)
-			if archiver.stopIfFenced(err) == nil && isRedirected {
-				archiver.logger.Info("a lost archive location has returned, and now leads a restore to the present ones", "location", former.Name)
+			if former.Removal == nil && !isWatched[former.Id] {
+				isWatched[former.Id] = true
+				running.Go(func() { archiver.watchLostLocation(ctx, former) })
 			}
 		}
 	})

@@ -132,8 +132,10 @@ func TestClusterVersionAwaitsNoDrainedNodeThatIsDown(t *testing.T) {
 	setCachedClusterVersion(t, cluster, 0)
 	cluster.StartNodes(1, 2, 3)
 	operator := cluster.NewClient("operator/admin", 1)
-	// The first recovery awaits node 4.
-	testutil.Must(operator.ExcuseNode(t.Context(), &pomonav1.ExcuseNodeRequest{NodeId: 4}))
+	// The first recovery awaits node 4. Below version 4, a node that was still starting learns of no excuse from its peers.
+	testutil.WaitUntil(t, "every running node has the excuse", func() bool {
+		return len(testutil.Must(operator.ExcuseNode(t.Context(), &pomonav1.ExcuseNodeRequest{NodeId: 4})).InformedNodeIds) == 3
+	})
 	testutil.Must(operator.UpdateNodes(t.Context(), &pomonav1.UpdateNodesRequest{DrainedNodeIds: []uint64{4}, BaseVersion: 1}))
 	testutil.WaitUntil(t, "the cluster version rises", func() bool {
 		return testutil.Must(operator.GetLayout(t.Context(), &pomonav1.GetLayoutRequest{})).ClusterVersion == clusterversion.Current

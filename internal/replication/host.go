@@ -228,7 +228,7 @@ func (host *Host) ListStoredGroups() ([]uint32, error) {
 
 // StartReplica starts a replica, which recovers in the background. seedPeers
 // are the nodes to ask for the membership, besides the members on disk; they
-// may include this node. Starting a running replica adds to its seed peers.
+// may include this node. Starting a running replica replaces its seed peers.
 func (host *Host) StartReplica(groupID uint32, seedPeers []uint64) error {
 	if err := checkNodeIDs("seedPeers", seedPeers); err != nil {
 		return fmt.Errorf("start replica of group %d: %w", groupID, err)
@@ -239,7 +239,7 @@ func (host *Host) StartReplica(groupID uint32, seedPeers []uint64) error {
 			return
 		}
 		if runner, err := host.getRunner(groupID); err == nil {
-			runner.post(nil, func() { runner.core.AddSeedPeers(seedPeers) })
+			runner.post(nil, func() { runner.core.SetSeedPeers(seedPeers) })
 			return
 		}
 		runner := startRunner(host, groupID, seedPeers)

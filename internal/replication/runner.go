@@ -68,7 +68,7 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 		RetentionTotal:          &host.retentionTotal,
 		BootStore:               runner.openBootStore(),
 	})
-	runner.core.AddSeedPeers(seedPeers)
+	runner.core.SetSeedPeers(seedPeers)
 	added := make(chan struct{})
 	runner.post(nil, func() {
 		host.loop.runners = append(host.loop.runners, runner)

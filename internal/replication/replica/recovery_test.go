@@ -86,7 +86,7 @@ func startScriptedGroup(t *testing.T, votersByStoredGroup map[uint32][]uint64, s
 	group := &scriptedGroup{t: t, random: rand.New(rand.NewPCG(1, 1))}
 	group.Replica = New(
 		Config{NodeID: 1, Storage: engine, Environment: group, Open: testmachine.Open, Limits: DefaultLimits, Logger: logger})
-	group.AddSeedPeers(seedPeers)
+	group.SetSeedPeers(seedPeers)
 	group.Tick()
 	group.runTasks()
 	return group
@@ -220,6 +220,16 @@ func TestEmptyReplicaAwaitsTheCurrentMembers(t *testing.T) {
 	group.respond(nil, 2, 3)
 	if awaited := group.listAwaitedPeers(); !slices.Equal(awaited, []uint64{4}) || group.recovery.round != 1 {
 		t.Errorf("round %d awaits nodes %v, expected round 1 to await node 4", group.recovery.round, awaited)
+	}
+}
+
+// Node 4 leaves the group while node 1 recovers, and deletes its replica.
+func TestEmptyReplicaStopsAwaitingAFormerMember(t *testing.T) {
+	group := startScriptedGroup(t, nil, []uint64{1, 2, 3, 4})
+	group.respond(nil, 2, 3)
+	group.SetSeedPeers([]uint64{1, 2, 3})
+	if group.respond(nil, 2, 2, 3); group.receiver == nil {
+		t.Errorf("status is %+v, expected the replica to copy a log", group.GetStatus())
 	}
 }
 

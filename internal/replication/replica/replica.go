@@ -192,9 +192,10 @@ func (replica *Replica) resetToCheckpoint(checkpoint storage.Checkpoint) {
 	replica.retention = retention{marks: []logMark{mark}, checkpoint: mark}
 }
 
-// AddSeedPeers adds nodes to ask for the membership during recovery.
-func (replica *Replica) AddSeedPeers(nodeIDs []uint64) {
-	replica.seedPeers = mergeNodeIDs(replica.seedPeers, nodeIDs)
+// SetSeedPeers sets the nodes to ask for the membership during recovery. They must include the current members. An empty disk
+// awaits all of them, so they must not keep a former member, which never replies once it has deleted its replica.
+func (replica *Replica) SetSeedPeers(nodeIDs []uint64) {
+	replica.seedPeers = mergeNodeIDs(nodeIDs)
 }
 
 // Tick advances the replica's time by [TickInterval].

@@ -130,7 +130,7 @@ func (node *node) startReplica(group *group) {
 		BootStore:   node.getBootStore(group.id),
 		Logger:      simulation.logger.With("node", node.id),
 	})
-	started.core.AddSeedPeers(group.placement)
+	started.core.SetSeedPeers(group.placement)
 	started.core.SetLeaderRankings([]uint64{group.preferredLeader}, group.placement[len(group.placement)-1:])
 	node.replicas[group.id] = started
 }

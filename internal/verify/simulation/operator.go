@@ -71,8 +71,12 @@ func (group *group) startMove(removedID uint64) {
 	if added.isRunning() {
 		added.startReplica(group)
 	}
+	group.announcePlacement()
+}
+
+func (group *group) announcePlacement() {
 	for _, running := range group.listReplicas() {
-		running.core.AddSeedPeers(group.placement)
+		running.core.SetSeedPeers(group.placement)
 	}
 }
 
@@ -106,6 +110,7 @@ func (group *group) continueMove() {
 			}
 			group.move, group.removedHosts = nil, append(group.removedHosts, nodeID)
 			group.placement = slices.DeleteFunc(slices.Clone(group.placement), func(memberID uint64) bool { return memberID == nodeID })
+			simulation.Schedule(0, group.announcePlacement)
 		})
 	})
 }

@@ -50,8 +50,8 @@ func (f *fixture) waitForAbsence(nodeIDs ...uint64) {
 	f.waitForStatus(func(status *pomonav1.GetStatusResponse) error {
 		for _, group := range status.Groups {
 			for _, replica := range group.Replicas {
-				if replica.Reachable && !slices.Equal(replica.AbsentNodeIds, nodeIDs) {
-					return fmt.Errorf("group is %v, expected the absent nodes %v", group, nodeIDs)
+				if group.LeaderNodeId == 0 || replica.Reachable && !slices.Equal(replica.AbsentNodeIds, nodeIDs) {
+					return fmt.Errorf("group is %v, expected a leader and the absent nodes %v", group, nodeIDs)
 				}
 			}
 		}

@@ -108,9 +108,13 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 			Diverged:       status.Role == replication.RoleDiverged,
 			AppliedIndex:   status.AppliedIndex,
 			AwaitedNodeIds: status.AwaitedPeers,
-			AbsentNodeIds:  status.Uncounted,
+			AbsentNodeIds:  status.Absent,
 			WriteDelayMs:   syncLatencyMs,
 		}}
+		if status.LeaderID == 0 {
+			// No leader will commit an unfinished change, which may be why there is none.
+			replica.Status.AbsentNodeIds = status.Uncounted
+		}
 		for nodeID, delay := range status.AcknowledgementDelays {
 			replica.AcknowledgementDelaysMs[nodeID] = uint64(delay.Milliseconds())
 		}

@@ -262,6 +262,9 @@ type Discovery struct {
 	Locations []Location
 	// Failures has the error of each other location of Record, by name.
 	Failures map[string]error
+	// Unmarked names the Locations that lack their marker, although Record explains no such absence. Each may be another
+	// volume than the one that the ledger wrote under its name.
+	Unmarked []string
 }
 
 // DiscoverLocations follows the records of epoch from the known locations to all others, which it opens with openStore.
@@ -295,6 +298,12 @@ func DiscoverLocations(
 			discovery.Failures[listed.Name] = err
 		} else {
 			discovery.Locations = append(discovery.Locations, Location{listed.Name, stores[listed.Name]})
+			// A restore's record has no IDs, and a change writes and deletes markers.
+			change := discovery.Record.Settings.Change
+			needsMarker := listed.Id != 0 && listed.Removal == nil && (change == nil || change.Error != "")
+			if needsMarker && !slices.Contains(controls[listed.Name].names, formatMarkerName(epoch, listed.Id)) {
+				discovery.Unmarked = append(discovery.Unmarked, listed.Name)
+			}
 		}
 	}
 	return discovery

@@ -11,6 +11,7 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -121,7 +122,10 @@ func checkEndTime(coverage replay.Coverage, configuration *config.Config, lossTi
 // checkSkippedBackups refuses to restore any group to a state before a backup that the operator takes for intact, because
 // the operator's bound starts at that backup.
 func (origin *Origin) checkSkippedBackups(view *epochView, coverage replay.Coverage, options Options) error {
+	// The ID of an index that cannot be read still has its time. An earlier one may only have another key.
+	earliestID := repository.NewID(time.UnixMilli(slices.Min(slices.Collect(maps.Values(coverage.EndTimesUnixMs))) + 1))
 	errsByID := maps.Clone(origin.damagedBackups)
+	maps.DeleteFunc(errsByID, func(id string, _ error) bool { return id < earliestID })
 	for _, index := range origin.backups {
 		for groupID, logIndex := range index.Archive.LogIndexes {
 			if index.Archive.Epoch == view.Epoch && coverage.EndIndexes[sharding.GroupID(groupID)] < logIndex {

@@ -245,6 +245,10 @@ func (origin *Origin) findEpoch(ctx context.Context, selectEpoch func(*epochView
 			view.Locations = append(view.Locations, location)
 		}
 	}
+	for _, name := range discovery.Unmarked {
+		view.missing = append(view.missing, fmt.Errorf("archive location %s lacks its marker, so it may be an earlier volume "+
+			"that hides the one with the newest log: check what is mounted there", name))
+	}
 	if discovery.Record == nil {
 		for _, listed := range view.record.GetSettings().GetLocations() {
 			view.failures[listed.Name] = cmp.Or(readErrs[listed.Name],

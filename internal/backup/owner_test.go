@@ -96,4 +96,9 @@ func TestBackupAndItsKeyRestoreWithoutTheArchivesKey(t *testing.T) {
 	if units := restored.getBudget(tokens[0]).CommittedUnits; units < 5 {
 		t.Errorf("committed_units is %d, expected at least the prior spend of 5", units)
 	}
+
+	// The repository is now a location, whose key does not open its backups. They precede its log, so bounds need no further flag.
+	restored.waitForCompleteArchive()
+	restored.destroyLedger()
+	testutil.Must(restored.prepareRestore(append(zeroBound, "--lost-at", time.Now().Add(time.Hour).Format(time.RFC3339))...))
 }

@@ -112,6 +112,23 @@ func TestDamagedNewestBackupIsNotPassedOverSilently(t *testing.T) {
 		!strings.Contains(strings.Join(report.Damage, ""), "the snapshot of shard 0") {
 		t.Errorf("report is %+v, expected the older backup's time for shard 0, and its damage", report)
 	}
+	testutil.RequireNoError(t, source.Store.PutObject(t.Context(), "indexes/"+newer.Id, []byte("damaged")))
+	_, err = cluster.prepareRestore(flags...)
+	testutil.RequireErrorText(t, err, "pass --damaged-backup "+newer.Id)
+}
+
+// The ledger gives a returned volume its newest record and deletes its marker, also at the path of the volume's replacement.
+func TestLocationWithoutItsMarkerNeedsABound(t *testing.T) {
+	t.Parallel()
+	cluster := startFixture(t, singleNodeTopology)
+	cluster.waitForCompleteArchive()
+	cluster.destroyLedger()
+	removeMatches(t, cluster.GetArchivePath(), "control/marker.*")
+	_, err := cluster.runCommand("ledger-1", "backup", "verify")
+	testutil.RequireErrorText(t, err, "may be an earlier volume")
+	_, err = cluster.prepareRestore()
+	testutil.RequireErrorText(t, err, "may be an earlier volume")
+	testutil.Must(cluster.prepareRestore(zeroBound...))
 }
 
 func TestDamagedRecordMattersOnlyIfNoCopyOrEpochReplacesIt(t *testing.T) {

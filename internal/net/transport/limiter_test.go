@@ -13,11 +13,15 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/ops/loglimit"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
+
+const awaitProcedure = pomonav1connect.AggregatorServiceAwaitAttemptProcedure
 
 // blockingServer holds each admitted call until finishCalls is called.
 type blockingServer struct {
@@ -25,15 +29,17 @@ type blockingServer struct {
 	limiter     *loadLimiter
 	admissions  chan error
 	finishCalls func()
+	// procedure is that of the next call.
+	procedure string
 }
 
 func startBlockingServer(t *testing.T, options ServerOptions) *blockingServer {
 	t.Parallel()
 	finished := make(chan struct{})
 	server := &blockingServer{admissions: make(chan error, 1), finishCalls: sync.OnceFunc(func() { close(finished) })}
-	server.deployment = identitytest.NewDeployment(t, identity.DeploymentOptions{})
+	server.deployment, server.procedure = identitytest.NewDeployment(t, identity.DeploymentOptions{}), "/TestService/Block"
 	options.Identity = identitytest.IssueIdentity(t, server.deployment, "ledger/1")
-	options.Permissions = Permissions{"/TestService/Block": identity.ListRoles()}
+	options.Permissions = Permissions{server.procedure: identity.ListRoles(), awaitProcedure: identity.ListRoles()}
 	options.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		server.admissions <- nil
 		<-finished
@@ -50,9 +56,9 @@ func startBlockingServer(t *testing.T, options ServerOptions) *blockingServer {
 // startCall sends a call on a new connection, and returns nil once the server has admitted it.
 func (server *blockingServer) startCall(t *testing.T, principal string, bodyBytes int) error {
 	client := server.newDialer(t, principal, nil).NewControlClient(ledgerPeer, WithFailureTimeout(time.Minute))
-	result := make(chan error, 1)
+	result, procedure := make(chan error, 1), server.procedure
 	go func() {
-		if err := postRequest(client, server.GetAddress(), "/TestService/Block", make([]byte, bodyBytes)); err != nil {
+		if err := postRequest(client, server.GetAddress(), procedure, make([]byte, bodyBytes)); err != nil {
 			result <- err
 		}
 	}()
@@ -111,6 +117,20 @@ func TestCallMemoryIsBoundedAndSharedFairly(t *testing.T) {
 	server.checkAdmittedCount(t, "client/hospital-1/a", bodyBytes, 4, pomonav1.Resource_RESOURCE_MEMORY)
 	server.finishCalls()
 	server.waitForAdmission(t, "client/hospital-0/a", 20*callBytes-callOverheadBytes)
+}
+
+// This test shows an open bug, and is expected to fail: long polls count against the same limit as the calls of an attempt.
+func TestLongPollsLeaveRoomForOtherCalls(t *testing.T) {
+	const maxCallCount = 10
+	server := startBlockingServer(t, ServerOptions{MaxCallBytes: maxCallCount * callOverheadBytes})
+	otherProcedure := server.procedure
+	server.procedure = awaitProcedure
+	for range maxCallCount {
+		_ = server.startCall(t, "client/hospital-0/a", 0)
+	}
+	server.procedure = otherProcedure
+	err := server.startCall(t, "client/hospital-0/a", 0)
+	testutil.ExpectFailure(t, apierror.GetDetail(err).GetResource() == pomonav1.Resource_RESOURCE_MEMORY, "the call has error %v", err)
 }
 
 func TestStalledHandshakesNeitherExcludeCallersNorFloodTheLog(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -253,4 +254,31 @@ func TestLateVectorJoinsTheLastSumOnASlowLink(t *testing.T) {
 	}
 	timeLeft := measureTimeLeft(4 * time.Second)
 	testutil.ExpectFailure(t, timeLeft < 0, "a vector with 4s left arrives %s after the deadline, although linkTime is %s", -timeLeft, linkTime)
+}
+
+// acceptingTransport accepts each sum after a delay.
+type acceptingTransport time.Duration
+
+func (delay acceptingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	time.Sleep(time.Duration(delay))
+	return fileTransport(testutil.Must(proto.Marshal(&pomonav1.UploadResponse{Added: true}))).RoundTrip(request)
+}
+
+// This test shows an open bug, and is expected to fail: the estimate ignores a sum's size, and an evaluation's sum is short.
+func TestEvaluationLeavesTheForwardTimeOfTrainingRounds(t *testing.T) {
+	const timePerWord, trainingWordCount = time.Millisecond, 1400
+	var forwardTime time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		study := &study{relay: &relay{lifetime: t.Context(), sumMemory: semaphore.NewWeighted(1 << 20)}}
+		for _, wordCount := range []int{trainingWordCount, 10, trainingWordCount} {
+			study.relay.vectors = &http.Client{Transport: acceptingTransport(time.Duration(wordCount) * timePerWord)}
+			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+			current.missingCount, current.uploadDeadline, current.uploadWindow = 1, time.Now().Add(time.Minute), time.Minute
+			sender := &member{}
+			testutil.Must(current.addVector(sender, nil, secagg.PackVector(make([]uint32, wordCount), secagg.WholeBitWidth)))
+			<-sender.sum.done
+			forwardTime = current.forwardTime
+		}
+	})
+	testutil.ExpectFailure(t, forwardTime < trainingWordCount*timePerWord, "the round after an evaluation plans with %v", forwardTime)
 }

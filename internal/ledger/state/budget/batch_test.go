@@ -13,7 +13,9 @@ import (
 
 // A field that a batch lost, such as a floor, would silently admit more patients.
 func TestBatchKeepsEveryFieldOfADirectReserve(t *testing.T) {
-	roundFields := []protoreflect.Name{"study", "stores_delta", "patient_set_delta", "base_sha256", "counts_exhausted", "exhausted_count"}
+	roundFields := []protoreflect.Name{
+		"study", "stores_delta", "patient_set_delta", "base_sha256", "counts_exhausted", "exhausted_count", "held_count",
+	}
 	command := &statev1.Reserve{
 		Id: &statev1.HoldID{DecisionGroup: 3, Sequence: 9}, CostUnits: []uint64{1, 2}, FloorUnits: []uint64{5}, PatientSet: []byte("set"),
 		TransactionDigest: make([]byte, TransactionDigestSize), Speculative: true,

@@ -162,3 +162,12 @@ func FuzzParseStanding(f *testing.F) {
 		}
 	})
 }
+
+// This test shows an open bug, and is expected to fail: a study's share is computed once, from the policies of that time.
+func TestStandingApprovalCountsALaterPolicy(t *testing.T) {
+	store := openStandingStore(t, distantDate)
+	expectError(t, admitStudy(store, createCandidate(1, 0.5)), nil)
+	// The same study, after the creation of a policy with a twentieth of the allowance.
+	expectError(t, admitStudy(store, createCandidate(1, 10)), ErrNotApproved)
+	testutil.ExpectFailure(t, findApproval(store, "study-1") == nil, "a study of 10 times the approved share stays approved")
+}

@@ -1,0 +1,61 @@
+package aggregator
+
+import (
+	"context"
+	"net"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// Each test in this file shows an open bug, and is expected to fail.
+
+func TestLossOfTheOwnNetworkStopsNoPeer(t *testing.T) {
+	var incarnations []uint64
+	synctest.Test(t, func(t *testing.T) {
+		watcher, peers, startTime := newPeerWatcher(nil), []*pomonav1.LeasePeer{{Incarnation: 7}}, time.Now()
+		watcher.dial = func(context.Context, *pomonav1.LeasePeer) (net.Conn, error) {
+			if time.Since(startTime) > 0 {
+				return nil, &net.OpError{Op: "dial", Err: syscall.ENETUNREACH}
+			}
+			conn, peerConn := net.Pipe()
+			return conn, peerConn.Close()
+		}
+		watcher.watchPeers(t.Context(), peers)
+		time.Sleep(leaseDuration)
+		incarnations, _ = watcher.listStopped(peers, startTime)
+		watcher.watches.Wait()
+	})
+	testutil.ExpectFailure(t, len(incarnations) > 0, "the incarnations %v count as stopped", incarnations)
+}
+
+// findStallDelay calls advanceSecond until the runner's study is reported, and returns how long that took, or maxStallTimeout.
+func findStallDelay(t *testing.T, advanceSecond func(*testing.T, *studyRunner)) (delay time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		runner, studies := newStudyRunner(&aggregator{}, "study", nil), []*pomonav1.Study{{Name: "study", CurrentRound: 1}}
+		for ; delay < maxStallTimeout && runner.aggregator.stalls.listStalledStudies(studies, time.Now()) == nil; delay += time.Second {
+			advanceSecond(t, runner)
+			time.Sleep(time.Second)
+		}
+	})
+	return delay
+}
+
+func TestAggregatorWhoseCommitsTimeOutGivesItsStudyUp(t *testing.T) {
+	delay := findStallDelay(t, func(t *testing.T, runner *studyRunner) {
+		id := &pomonav1.AttemptID{Study: "study", Round: 1, Attempt: 1}
+		runner.aggregator.stalls.recordClientCall("study", time.Now())
+		failed := &attempt{id: id, log: newStageLog(runner.logger, id, time.Now()), ended: make(chan struct{})}
+		runner.failAttempt(t.Context(), failed, refusal{reasonInterrupted, context.DeadlineExceeded})
+	})
+	testutil.ExpectFailure(t, delay == maxStallTimeout, "the study is not reported in %v of failed attempts", delay)
+}
+
+func TestAggregatorWithoutClientsGivesItsStudyUpWithinALease(t *testing.T) {
+	delay := findStallDelay(t, func(*testing.T, *studyRunner) {})
+	testutil.ExpectFailure(t, delay > 2*leaseDuration, "the study is reported after %v", delay)
+}

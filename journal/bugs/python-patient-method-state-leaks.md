@@ -7,7 +7,7 @@ Found by model testers. A method of the patient's class kept a running maximum i
 
 **Fix.** A call's graph also starts from whatever the patient's copy can share with others: classes, functions, and objects with a copy method of their own. The examples' part is
 saved once. A patient who reaches more gets a snapshot of their own, which is reused only if it adds just classes. Copying runs inside the call, and a patient's own generators are seeded.
-A cache's entries are restored, and a cache that gains one is emptied. A worker whose call imports a module of the program ends after that patient. Only the standard library and a
+A cache's entries are [restored](python-cache-miss-empties-cache.md). A worker whose call imports a module of the program ends after that patient. Only the standard library and a
 list of named packages are trusted.
 
 **Rejected.**

@@ -115,6 +115,13 @@ def test_nan_logits_predict_no_class(vectorize):
     assert [math.isnan(prediction) for prediction in rows["prediction"]] == [True] * 6
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: a patient whose call raises has no row")
+def test_class_label_out_of_range_is_evaluated(vectorize):
+    dataset = TensorDataset(torch.randn(6, 3), torch.tensor([1, 0, 2, 3, 0, 1]))
+    rows = create_trainer(build_identity(3), dataset, nn.CrossEntropyLoss(), "multiclass", vectorize).run_round()
+    assert list(rows["patient"]) == OWNERS
+
+
 def test_gradient_norms_are_those_of_training(vectorize):
     model, dataset = nn.Linear(3, 3), TensorDataset(torch.randn(6, 3), LABELS)
     trainer = create_trainer(model, dataset, nn.CrossEntropyLoss(), "multiclass", vectorize)

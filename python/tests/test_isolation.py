@@ -16,7 +16,7 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.data import TensorDataset
 
-from local_round import LocalStudy, LocalTrainer, compute_relative_error, sum_clipped_gradients
+from local_round import LocalStudy, LocalTrainer, check_study, compute_relative_error, sum_clipped_gradients
 from model_cases import Composite
 from plain_loop import check_round
 from pomona._references import is_program_module
@@ -483,3 +483,13 @@ def test_compiled_function_runs_eagerly(dataset):
     activation = torch.compile(lambda values: values.tanh(), backend=fail_compilation)
     model = Composite(lambda layer, rows: activation(layer(rows)), nn.Linear(4, 1))
     assert LocalTrainer(model, dataset, OWNERS, nn.MSELoss(), vectorize=False).run_round().any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: a patient's copy is always contiguous")
+def test_contiguous_copies_a_column_major_record():
+    def compute_loss(model, rows):
+        shifted = rows.contiguous()
+        shifted -= 1
+        return (model(shifted) + model(rows)).square().mean()
+
+    check_study(nn.Linear(3, 1), [torch.rand(3, 4).T for _ in range(5)], compute_loss, [torch.rand(3, 4).T], 100)

@@ -3,19 +3,22 @@
 import importlib
 import itertools
 import sys
+import weakref
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import cache, lru_cache
 from types import SimpleNamespace
-from typing import ClassVar, NamedTuple
+from typing import ClassVar, NamedTuple, Protocol
 
 import numpy as np
+import pandas as pd
 import pytest
 import torch
 from torch import nn
 from torch.nn import functional
 
 from local_round import LocalStudy, check_study
+from pomona._references import find_patient_references
 
 # Without restoration, the first patient would scale the others.
 VALUES = [1000.0, 2.0, 3.0, 4.0]
@@ -69,6 +72,18 @@ class CopyingPatient(SimpleNamespace):
         return self.value
 
 
+class CallablePatient(Protocol):
+    def __call__(self): ...
+
+
+class ProtocolPatient(CallablePatient):
+    def __init__(self, value):
+        self.value = value
+
+    def __call__(self):
+        return swap_maximum(MAXIMA, self.value)
+
+
 def create_cached_patient(get_maxima):
     return lambda value, _: lambda: swap_maximum(get_maxima(), value)
 
@@ -83,6 +98,7 @@ PATIENT_BUILDERS = {
     "global variable": lambda value, _: GlobalPatient(value),
     "class attribute": lambda value, _: AttributePatient(value),
     "named tuple": lambda value, _: TuplePatient(value),
+    "subclass of a protocol": lambda value, _: ProtocolPatient(value),
     "bound method": lambda value, _: GlobalPatient(value).__call__,
     "closure": lambda value, maxima: lambda: swap_maximum(maxima, value),
     "factory": lambda value, maxima: defaultdict(lambda: swap_maximum(maxima, value)),
@@ -111,12 +127,23 @@ def test_state_that_only_a_patient_reaches_is_restored(name, has_example):
     assert [study.run_round().item() for _ in range(2)] == [len(VALUES)] * 2
 
 
-def test_warm_cache_keeps_its_entries():
-    def is_table_cached():
-        return load_table() is table
+@pytest.mark.parametrize("max_size", [None, 1, 2])
+@pytest.mark.parametrize("first_key", ["warm", "other"])
+def test_warm_cache_keeps_its_entries(max_size, first_key):
+    def is_table_cached(key="warm"):
+        return load_table.cache_info().currsize == 1 and (load_table(key) is table) == (key == "warm")
 
-    table = (load_table := lru_cache(2)(lambda: torch.ones(1)))()
-    assert create_study([is_table_cached] * 3, is_table_cached).run_round().item() == 3
+    table = (load_table := lru_cache(max_size)(lambda _: torch.ones(1)))("warm")
+    study = create_study([lambda: is_table_cached(first_key), *[is_table_cached] * 20], is_table_cached)
+    assert [study.run_round().item() for _ in range(2)] == [21, 21]
+
+
+def test_pandas_patient_needs_no_snapshot_of_its_own():
+    frame = pd.DataFrame({"patient": [1, 1, 2], "value": [1.0, 2.0, 3.0]})
+    for patient in (frame, next(iter(frame.groupby("patient")))[1], frame.iloc[0]):
+        assert find_patient_references(patient).shared == []
+    reference = weakref.ref(shared := GlobalPatient(1.0))
+    assert any(item is reference for item in find_patient_references([reference, shared]).shared)
 
 
 class DrawingPatient(SimpleNamespace):
@@ -204,3 +231,28 @@ def test_dropout_rate_that_is_a_tensor_is_computed_alone():
     study = LocalStudy(nn.Linear(4, 1, bias=False), patients[:2], compute_dropout_loss, patients[2:], 100)
     assert study.run_round().tolist() == [1] * 4
     assert "a tensor in place of a number" in study.sequential_reason
+
+
+def test_state_of_a_namespace_package_is_restored(tmp_path, monkeypatch):
+    (tmp_path / "study_namespace").mkdir()
+    (tmp_path / "study_namespace/scaling.py").write_text(PACKAGE_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    package = __import__("study_namespace.scaling")
+
+    def compute_package_loss(model, value):
+        return model(torch.tensor([package.scaling.swap_maximum(value)]))
+
+    study = LocalStudy(nn.Linear(1, 1, bias=False), VALUES, compute_package_loss, [1.0], 1e6)
+    assert [study.run_round().item() for _ in range(2)] == [len(VALUES)] * 2
+
+
+def test_attribute_that_a_call_adds_to_a_module_is_removed(installed_package):
+    package = importlib.import_module("study_package")
+
+    def compute_package_loss(model, value):
+        if not hasattr(package, "first_value"):
+            package.first_value = value
+        return model(torch.tensor([package.first_value]))
+
+    study = LocalStudy(nn.Linear(1, 1, bias=False), VALUES, compute_package_loss, [1.0], 1e6)
+    assert study.run_round().item() == sum(VALUES)

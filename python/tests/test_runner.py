@@ -212,7 +212,7 @@ print("first", keys[0], *(str(read_patients()[keys[0]][name].tolist()) for name 
     assert f'"charged_count":{HOSPITAL_COUNT * PATIENT_COUNT}' in output.replace(" ", "")
 
 
-def test_hostile_and_failing_bundles_fail_alone_and_uncharged(consortium: Consortium) -> None:
+def test_hostile_and_failing_bundles_fail_alone(consortium: Consortium) -> None:
     consortium.submit_study("neighbor", round_count=1000, max_allowance_share=0.2)
     consortium.wait_for_upload("neighbor")
     directory, neighbor = consortium.directory, consortium.get_status("neighbor")

@@ -131,6 +131,8 @@ class PatientRunner:
         # By is_training.
         self.modes: dict[bool, ModeState] = {}
         self._is_training = True
+        # Whether a call has emptied a cache that later calls would otherwise find filled.
+        self.has_lost_cache = False
 
     def find_objects(self, patient_roots: Sequence[object] = ()) -> ObjectGraph:
         """Return every object whose state is restored after a call for a patient who references `patient_roots`."""
@@ -200,7 +202,8 @@ class PatientRunner:
                     yield patient
             finally:
                 try:
-                    mode.snapshot.restore_state(monitor is None or monitor.has_untracked_access)
+                    is_complete = mode.snapshot.restore_state(monitor is None or monitor.has_untracked_access)
+                    self.has_lost_cache |= not is_complete
                 except Exception as error:
                     raise RestorationError(
                         f"the state of the model or the loss cannot be restored ({type(error).__name__}): assign a new "

@@ -70,7 +70,9 @@ class ObjectGraph:
         # The namespace and the name of each global variable that the program's functions may use.
         self.variables: dict[tuple[int, str], tuple[dict[str, Any], str]] = {}
         self._pending: deque[Any] = deque(roots)
+        # The names that the functions use, and those of attributes that they may add.
         names: set[str] = set()
+        assigned_names: set[str] = set()
         modules: dict[int, ModuleType] = {}
         while self._pending:
             while self._pending:
@@ -90,9 +92,10 @@ class ObjectGraph:
                     self._pending.extend(_iterate_references(value))
                     if kind is FunctionType and is_program_code(value.__code__):
                         names |= _collect_names(value.__code__)
+                        assigned_names.update(_collect_operands(value.__code__, "STORE_ATTR"))
                         self._add_function(value)
             for module in modules.values():
-                self._add_variables(vars(module), sorted(names & vars(module).keys()))
+                self._add_variables(vars(module), sorted(names & vars(module).keys() | assigned_names))
 
     def select_instances(self, kinds: Any) -> list[Any]:
         return [value for value in self.objects.values() if issubclass(type(value), kinds)]
@@ -132,6 +135,8 @@ def find_patient_references(patient: object) -> PatientReferences:
             references.shared.extend([value] if is_program_class(value) else ())
         elif issubclass(kind, GENERATOR_TYPES):
             references.generators.append(value)
+        elif kind is weakref.ref and id(value()) in visited and _has_library_copy_method(type(value())):
+            continue  # A pandas frame references itself, and its copy references the copy.
         elif issubclass(kind, _UNCOPIED_TYPES) or _has_own_copy_method(kind):
             references.shared.append(value)
         elif not _is_process_resource(kind):
@@ -142,6 +147,10 @@ def find_patient_references(patient: object) -> PatientReferences:
 @cache
 def _has_own_copy_method(kind: type) -> bool:
     return any(is_program_class(base) and not _COPY_METHODS.isdisjoint(vars(base)) for base in kind.__mro__)
+
+
+def _has_library_copy_method(kind: type) -> bool:
+    return hasattr(kind, "__deepcopy__") and not _has_own_copy_method(kind)
 
 
 @cache
@@ -163,20 +172,26 @@ def is_program_code(code: CodeType) -> bool:
 
 def is_program_module(module: ModuleType | None) -> bool:
     namespace = getattr(module, "__dict__", {})
-    path = namespace.get("__file__")
-    return namespace.get("__name__") == "__main__" or (isinstance(path, str) and _is_program_path(path))
+    # A package without __init__.py has only directories.
+    paths = [namespace["__file__"]] if namespace.get("__file__") else namespace.get("__path__") or ()
+    is_main = namespace.get("__name__") == "__main__"
+    return is_main or any(isinstance(path, str) and _is_program_path(path) for path in paths)
 
 
 def is_program_class(kind: type) -> bool:
     return kind.__module__ not in sys.modules or is_program_module(sys.modules[kind.__module__])
 
 
-def is_program_cache(value: object) -> bool:
+def _is_program_cache(value: object) -> bool:
     """Return whether `value` is the result of `functools.lru_cache` for anything but a trusted library's function."""
     if type(value) is not _lru_cache_wrapper:
         return False
     function = vars(value).get("__wrapped__")
     return type(function) is not FunctionType or is_program_code(function.__code__)
+
+
+def is_bounded_cache(value: Any) -> bool:
+    return _is_program_cache(value) and value.cache_info().maxsize is not None
 
 
 @cache
@@ -193,8 +208,9 @@ def get_script_attributes(module: Any) -> dict[str, Any]:
 
 @cache
 def _is_process_resource(kind: type) -> bool:
+    """A class is none, although its metaclass may be of such a package, as that of a Protocol is."""
     bases = (base for base in kind.__mro__ if base.__name__ not in ("Generic", "Protocol"))
-    return any(f"{base.__module__}.".startswith(_PROCESS_PACKAGES) for base in bases)
+    return not issubclass(kind, type) and any(f"{base.__module__}.".startswith(_PROCESS_PACKAGES) for base in bases)
 
 
 def _iterate_references(value: Any) -> Iterator[object]:
@@ -224,10 +240,10 @@ def _iterate_references(value: Any) -> Iterator[object]:
     elif kind is CellType:
         with suppress(ValueError):  # The cell is empty.
             yield value.cell_contents
-    elif is_program_cache(value):
-        # The cache's own dictionary is no state to restore, because a linked list must agree with it.
+    elif _is_program_cache(value):
+        # A bounded cache's dictionary is no state to restore, because a linked list must agree with it.
         for item in gc.get_referents(value):
-            yield from item.values() if type(item) is dict else (item,)
+            yield from item.values() if type(item) is dict and is_bounded_cache(value) else (item,)
     elif issubclass(kind, weakref.ref):
         yield value()
     elif issubclass(kind, RecursiveScriptModule):

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from torch import nn
 from torch.jit._script import RecursiveScriptModule
 
-from pomona._references import ObjectGraph, get_script_attributes, is_program_cache, is_program_class, list_slots
+from pomona._references import ObjectGraph, get_script_attributes, is_bounded_cache, is_program_class, list_slots
 
 # A storage up to this size is compared after every call, because some kernels update statistics without incrementing
 # a version counter. A larger one is compared only after an operation that can write to it.
@@ -95,10 +95,11 @@ class _SavedTensor:
 
 
 class _SavedCache:
-    """A function of `functools.lru_cache`. A single entry cannot be removed, so a cache with a new one is emptied."""
+    """A function of `functools.lru_cache` with a `maxsize`. Its entries can only be removed together."""
 
     def __init__(self, function: Any) -> None:
         self._function, self._entries = function, self._list_entries(function)
+        self._is_empty = not function.cache_info().currsize
 
     @staticmethod
     def _list_entries(function: Any) -> list[object]:
@@ -106,9 +107,12 @@ class _SavedCache:
         dictionaries = (item for item in gc.get_referents(function) if type(item) is dict)
         return [part for dictionary in dictionaries for part in (*dictionary, *dictionary.values())]
 
-    def restore_entries(self) -> None:
-        if not _are_identical(self._list_entries(self._function), self._entries):
-            self._function.cache_clear()
+    def restore_entries(self) -> bool:
+        """Empty a cache that has changed, and return whether it then has the saved entries."""
+        if _are_identical(self._list_entries(self._function), self._entries):
+            return True
+        self._function.cache_clear()
+        return self._is_empty
 
 
 class StateSnapshot:
@@ -126,6 +130,7 @@ class StateSnapshot:
                 )
         self._save_containers(graph)
         self._restorers = list(_create_restorers(graph))
+        self._caches = [_SavedCache(item) for item in graph.objects.values() if is_bounded_cache(item)]
         self._storages: dict[Any, _SavedStorage] = {}
         self._tensors = [
             _SavedTensor(tensor, self._save_storage(tensor, base) if has_plain_storage(tensor) else None)
@@ -154,8 +159,11 @@ class StateSnapshot:
             self._storages[storage] = saved
         return self._storages[storage]
 
-    def restore_state(self, has_untracked_access: bool) -> None:
-        """`has_untracked_access` is whether a tensor may have been written without incrementing its version counter."""
+    def restore_state(self, has_untracked_access: bool) -> bool:
+        """Return False if a cache has lost saved entries.
+
+        `has_untracked_access` is whether a tensor may have been written without incrementing its version counter.
+        """
         if list(map(len, self._containers)) != self._lengths or not all(
             map(operator.is_, chain.from_iterable(self._views), self._elements)
         ):
@@ -176,6 +184,7 @@ class StateSnapshot:
             tensor.restore_attributes(has_untracked_access)
         for storage in self._storages.values():
             storage.restore_content(has_untracked_access)
+        return False not in [saved.restore_entries() for saved in self._caches]
 
 
 def _get_view(mapping: Any) -> Any:
@@ -214,8 +223,6 @@ def _create_restorers(graph: ObjectGraph) -> Iterator[Callable[[], None]]:
             yield partial(operator.setitem, value, slice(None), copy.copy(value))
         elif kind is count:
             yield partial(_check_counter, value, repr(value))
-        elif is_program_cache(value):
-            yield _SavedCache(value).restore_entries
         elif issubclass(kind, RecursiveScriptModule):
             for name, attribute in get_script_attributes(value).items():
                 yield partial(value._c.setattr, name, attribute)

@@ -128,15 +128,19 @@ class Worker(NamedTuple):
                 norm = total.add_gradient(result.gradients, bool(task.is_sampled[0]))
             if not task.is_evaluation:
                 cause = cause or ("" if math.isfinite(norm) else NON_FINITE_CAUSE)
-                channel.send_result(create_outcome([cause], [norm]), is_last := _has_new_module(module_count))
+                channel.send_result(create_outcome([cause], [norm]), is_last := self._has_changed(module_count))
                 return not is_last
         fields, cause = _call_function(self.runner.compute_metrics, patient, seed)
         outcome = create_outcome([cause], [norm])
         if not cause:
             metrics = encode_metrics(self.evaluation_task, fields)
             outcome = outcome._replace(row_counts=metrics.row_counts, rows=metrics.rows)
-        channel.send_result(outcome, is_last := _has_new_module(module_count))
+        channel.send_result(outcome, is_last := self._has_changed(module_count))
         return not is_last
+
+    def _has_changed(self, module_count: int) -> bool:
+        """Return whether only a new process would have the state that the latest call started from."""
+        return self.runner.has_lost_cache or _has_new_module(module_count)
 
 
 def _has_new_module(module_count: int) -> bool:

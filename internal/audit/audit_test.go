@@ -334,3 +334,26 @@ func TestLongerCopyShowsWhatARestoreLost(t *testing.T) {
 	ledger.outcomesByGroup[1] = ledger.outcomesByGroup[1][:4]
 	expectErrorText(t, verifyContinuation(t, verifier, ledger, lines...), "decision group 1 was rolled back")
 }
+
+func TestCopyShowsAGroupThatARestoreLost(t *testing.T) {
+	ledger := newFakeLedger(t)
+	lines, rounds, transactions := exportLines(t, ledger), ledger.outcomesByGroup[0], ledger.outcomesByGroup[1]
+	verifier, _, err := ledger.verifyLines(lines)
+	testutil.RequireNoError(t, err)
+	restored := append(slices.Clone(rounds), restorerecord.NewMarker("first"))
+	// The second has added the group again.
+	for _, logs := range [][][]*pomonav1.Outcome{{restored}, {restored, transactions[1:2]}} {
+		ledger.outcomesByGroup = logs
+		err := verifyContinuation(t, verifier, ledger, lines...)
+		if expectErrorText(t, err, `decision group 1: all 3 records, in the restore "first"`); !errors.Is(err, audit.ErrLostInRestore) {
+			t.Errorf("error is %v, expected ErrLostInRestore", err)
+		}
+	}
+
+	// A restore that precedes the copy explains nothing.
+	lines = exportLines(t, ledger)
+	verifier, _, err = ledger.verifyLines(lines)
+	testutil.RequireNoError(t, err)
+	ledger.outcomesByGroup = [][]*pomonav1.Outcome{restored}
+	expectErrorText(t, verifyContinuation(t, verifier, ledger, lines...), "has 1 decision groups, and the copy has 2")
+}

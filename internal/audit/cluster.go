@@ -64,6 +64,7 @@ func ResumeVerification(ctx context.Context, ledger Ledger, manifest *identity.M
 		return Summary{}, previous, fmt.Errorf("head of decision group 0: %w", err)
 	}
 	verifiers := make([]*Verifier, max(1, first.DecisionGroupCount))
+	divergences := make([]error, len(verifiers))
 	running, ctx := errgroup.WithContext(ctx)
 	running.SetLimit(parallelGroupCount)
 	for group := range verifiers {
@@ -80,7 +81,9 @@ func ResumeVerification(ctx context.Context, ledger Ledger, manifest *identity.M
 			if err == nil {
 				verifiers[group], err = verifyGroup(ctx, ledger, manifest, uint32(group), head, start)
 			}
-			if err != nil {
+			if errors.Is(err, ErrDiverged) {
+				divergences[group] = fmt.Errorf("decision group %d: %w", group, err)
+			} else if err != nil {
 				return fmt.Errorf("decision group %d: %w", group, err)
 			}
 			return nil
@@ -89,7 +92,12 @@ func ResumeVerification(ctx context.Context, ledger Ledger, manifest *identity.M
 	if err := running.Wait(); err != nil {
 		return Summary{}, previous, err
 	}
-	// Only the restore of a backup from before they were added can remove groups.
+	// Only the restore of a backup from before they were added can remove groups. One that is added again has no marker.
+	for group, err := range divergences {
+		if err != nil && (verifiers[group].markerCount > 0 || verifiers[0].markerCount <= previous.Groups[0].MarkerCount) {
+			return Summary{}, previous, err
+		}
+	}
 	if len(previous.Groups) > len(verifiers) && verifiers[0].markerCount <= previous.Groups[0].MarkerCount {
 		return Summary{}, previous, fmt.Errorf("%w: it had %d decision groups, and now has %d", ErrDiverged, len(previous.Groups), len(verifiers))
 	}

@@ -39,6 +39,9 @@ func TestVerificationResumesFromACheckpoint(t *testing.T) {
 	if summary, err := resume(rounds, append(transactions[:1:1], restorerecord.NewMarker("restore"))); err != nil || summary.ResumedCount != 3 {
 		t.Errorf("after a restore the summary is %+v with the error %v, expected the group to be verified again", summary, err)
 	}
+	if _, err := resume(append(slices.Clone(rounds), restorerecord.NewMarker("restore")), transactions[1:]); err != nil {
+		t.Errorf("the error is %v for a group that a restore has lost, and that was added again", err)
+	}
 	_, err = audit.VerifyCluster(t.Context(), &fakeLedger{ledger.Consortium, t, ledger.signer, [][]*pomonav1.Outcome{rounds, rounds}}, manifest)
 	expectErrorText(t, err, "has rounds in decision groups 0 and 1")
 }

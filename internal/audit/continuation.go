@@ -50,6 +50,9 @@ func (verifier *Verifier) VerifyContinuation(ctx context.Context, ledger Ledger,
 		return Summary{}, err
 	}
 	summary, err := live.Finish()
+	for group := len(live.heads); group < len(verifier.heads); group++ {
+		divergences[uint32(group)] = fmt.Errorf("the cluster has %d decision groups, and the copy has %d", len(live.heads), len(verifier.heads))
+	}
 	if err != nil || len(divergences) == 0 {
 		return summary, err
 	}
@@ -62,12 +65,21 @@ func (verifier *Verifier) explainDivergences(
 ) error {
 	var group uint32
 	var losses strings.Builder
+	// newRestores has the groups that each restore after the copy has marked, by its ID.
+	newRestores := map[string][]uint32{}
+	for id, marker := range markers {
+		restoreID := marker.GetRecord().Outcome.Detail
+		newRestores[restoreID] = append(newRestores[restoreID], id.group)
+	}
 	if len(markers) > 0 {
 		if err := readCopy(func(line *pomonav1.AuditLine) error {
 			record := line.GetRecord()
 			if record == nil {
 				group = line.GetHead().GetDecisionGroup()
 				return nil
+			}
+			if restorerecord.IsMarker(record.GetOutcome()) {
+				delete(newRestores, record.Outcome.Detail)
 			}
 			// Equal hashes of the preceding record prove that all earlier records are equal.
 			if marker := markers[recordID{group, record.Position}]; marker != nil && divergences[group] != nil &&
@@ -81,6 +93,15 @@ func (verifier *Verifier) explainDivergences(
 			return err
 		}
 	}
+	// A restore marks every group that it has. So it has lost the later ones, which were added after its backup.
+	for _, restoreID := range slices.Sorted(maps.Keys(newRestores)) {
+		for _, group := range slices.Sorted(maps.Keys(divergences)) {
+			if marked := newRestores[restoreID]; group > slices.Max(marked) && slices.Contains(marked, 0) {
+				delete(divergences, group)
+				fmt.Fprintf(&losses, "\n  decision group %d: all %d records, in the restore %.80q", group, verifier.heads[group].RecordCount, restoreID)
+			}
+		}
+	}
 	if len(divergences) > 0 {
 		return divergences[slices.Min(slices.Collect(maps.Keys(divergences)))]
 	}
@@ -91,9 +112,6 @@ func (verifier *Verifier) explainDivergences(
 // compareLine compares the copy with a verified line of liveHead's group. It fails if the ledger now restricts the
 // last record that the copy contains, because the ledger's own comparison proves nothing.
 func (verifier *Verifier) compareLine(liveHead *pomonav1.AuditHead, line *pomonav1.AuditLine) error {
-	if groupCount := int(liveHead.DecisionGroupCount); groupCount < len(verifier.heads) {
-		return fmt.Errorf("the cluster has %d decision groups, and the copy has %d", groupCount, len(verifier.heads))
-	}
 	group := liveHead.DecisionGroup
 	if int(group) >= len(verifier.heads) {
 		// The group was added after the copy.

@@ -94,6 +94,25 @@ func TestDecisionThatTheNewestSnapshotHasDiscardedSettlesItsHold(t *testing.T) {
 	}
 }
 
+func TestDecisionThatOnlyASnapshotsRecordHasSettlesItsHold(t *testing.T) {
+	const reservedUnits, chargedUnits = 9000, 4000
+	lost := newLedger(t)
+	direct := lost.openTransaction(reservedUnits)
+	lost.reserveBudget(direct)
+	reserved := lost.getCut()
+	lost.commitTransaction(direct, chargedUnits)
+	lost.settleHolds(0)
+	lost.settleHolds(1)
+	lost.takeLaterSnapshot()
+	// The log after the decision group's older snapshot ends before the commit too.
+	restored, _ := lost.restore(lost.getCut().replaceEnd(shardIDs[1], reserved).replaceEnd(decisionID, reserved))
+	units := restored.getUsedUnits(1, 0)
+	if units < chargedUnits+shareUnits {
+		t.Fatalf("the patient has used %d units, expected at least %d and the share", units, chargedUnits)
+	}
+	testutil.ExpectFailure(t, units > chargedUnits+shareUnits, "the patient has used %d units, expected %d and the share", units, chargedUnits)
+}
+
 // The lost ledger follows the archive's rules: a round's opening and holds are archived before its commit, and a shard's
 // unarchived holds cost at most the share. Each log is then cut anywhere after what those rules have archived.
 func TestRestoreCoversEveryCutThatTheWaitsAllow(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,12 @@ func TestRehearsalWritesNoBackupAndNoAuditCheckpoint(t *testing.T) {
 	if after := listMatches(t, production.GetArchivePath(), "indexes/*"); !slices.Equal(after, indexes) {
 		t.Errorf("production has the backups %v, expected %v", after, indexes)
 	}
+
+	// The error of a command includes its warnings. On a slow machine, the command may not wait for this one.
+	testutil.WaitUntil(t, "a command says that it reads a rehearsal", func() bool {
+		_, err := rehearsal.runCommand("admin", "budget", "show", strings.Repeat("ab", 32))
+		return err != nil && strings.Contains(err.Error(), "its answers are not production's")
+	})
 
 	// A short log has a checkpoint only if its file exists.
 	deploymentID := clustertest.LoadConfig(t, production.Cluster, "auditor").Identity.GetManifest().DeploymentID

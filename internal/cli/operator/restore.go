@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/backup"
 	"github.com/pomona-consortium/pomona/internal/cli/common"
 	"github.com/pomona-consortium/pomona/internal/identity"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/patient/tokenfile"
 )
@@ -114,7 +115,8 @@ func printUnfinishedMerges(writer io.Writer, personCount int) {
 	}
 }
 
-const applyAdvice = "\nTo accept this, run 'pomona restore apply' on each ledger node."
+var applyAdvice = fmt.Sprintf("\nTo accept this, run 'pomona restore apply' on each ledger node. The restored ledger has cluster version %d, "+
+	"so first install this release on any node that has an earlier one.", clusterversion.Current)
 
 func printRestoreReport(writer io.Writer, report *backup.Report) {
 	fmt.Fprintf(writer, "Restore:\t%s, in %s\nThe archive ends at:\t%s\nPatients:\t%d\n",

@@ -2,12 +2,15 @@ package ledger_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -62,4 +65,27 @@ func TestRetriesAfterTheWindowFindTheCommit(t *testing.T) {
 	f.StopNodes(shardNodeID, catalogNodeID)
 	f.StartNodes(catalogNodeID)
 	checkError(t, getError(f.NewClient("hospital/hospital-0/admin", catalogNodeID).CommitBudget(f.ctx, commit)), apierror.Stale, "has ended: committed")
+}
+
+func TestLostHistoryIsSealedAgainFromTheNodes(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Initialize(t, localcluster.Topology{LedgerNodeCount: 1, ReplicaCount: 1, ShardCount: 1, DecisionGroupCount: 1})
+	settings := cluster.Configs[0].Ledger.Archive
+	settings.WindowRecords, settings.SnapshotIntervalS = windowRecordCount, 1
+	cluster.StartNodes(1)
+	cluster.WaitForLeaders()
+	f := newFixture(t, cluster)
+	f.appendRecords("key-")
+	pattern := filepath.Join(filepath.Dir(cluster.Configs[0].Path), "archive", "history-*", "decision-0.segment.000000000000.*")
+	waitUntilSealed := func() {
+		testutil.WaitUntil(t, "the location has the first segment, and the history is sealed without a loss", func() bool {
+			groups := testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Nodes[0].GetArchive().GetHistory().GetGroups()
+			return len(testutil.Must(filepath.Glob(pattern))) > 0 && len(groups) > 0 && groups[0].SealedCount == 3*windowRecordCount && groups[0].Loss == ""
+		})
+	}
+	waitUntilSealed()
+	for _, path := range testutil.Must(filepath.Glob(pattern)) {
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+	waitUntilSealed()
 }

@@ -51,6 +51,9 @@ type Loss struct {
 // GetName returns the object's name in a location.
 func (loss Loss) GetName() string { return loss.id.name }
 
+// GetFirstPosition returns the position of the first record that the object covers.
+func (loss Loss) GetFirstPosition() uint64 { return loss.id.firstPosition }
+
 // CheckTree reads each location's copy of the objects and of those below them. It continues after an object that is
 // lost, and then returns an [ErrLost]. It ends at a failed repair, and at an object whose only copies are unreadable.
 func (store Store) CheckTree(ctx context.Context, objects []*statev1.HistoryObject, check Check) error {

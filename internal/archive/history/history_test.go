@@ -248,6 +248,64 @@ func TestDamageIsNamedAndRepaired(t *testing.T) {
 	testutil.RequireErrorText(t, err, altered)
 }
 
+func TestMergesSearchCanSkipALostObject(t *testing.T) {
+	for _, kind := range []string{"segment", "index", "part"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			f := newTwins(t, 1, 2, smallWindow).start()
+			f.runRandomCommands(400)
+			testutil.RequireNoError(t, f.runSealer())
+			query := &statev1.ListAccessRecords{AnyPatientIndexes: []uint32{hotPatient, 20, widePatient}}
+			all := testutil.Must(listAccessLog(t.Context(), f.queryPlain, query)).Records
+			for name := range maps.Clone(f.locations[0].objects) {
+				// These are the objects of the first root.
+				if strings.Contains(name, "."+kind+".00000000000") {
+					delete(f.locations[0].objects, name)
+					delete(f.locations[1].objects, name)
+				}
+			}
+			f.restart()
+			if _, err := listAccessLog(t.Context(), f.querySealing, query); !errors.Is(err, ErrLost) || apierror.GetReason(err) != apierror.Unavailable {
+				t.Errorf("the error is %v, expected an unavailable history that is lost", err)
+			}
+
+			query.SkipsLost = true
+			found := testutil.Must(listAccessLog(t.Context(), f.querySealing, query)).Records
+			if isUnknown := func(record *pomonav1.AccessRecord) bool {
+				return !slices.ContainsFunc(all, func(other *pomonav1.AccessRecord) bool { return proto.Equal(record, other) })
+			}; len(found) >= len(all) || len(found) < len(all)-32 || slices.ContainsFunc(found, isUnknown) {
+				t.Errorf("the search has found %d of %d records, expected all but some of one root's 32", len(found), len(all))
+			}
+			f.locations[0].isDown = true
+			if _, err := listAccessLog(t.Context(), f.querySealing, query); err == nil {
+				t.Error("the search has skipped an object that a failed location may have, expected an error")
+			}
+		})
+	}
+}
+
+func TestOnlyRootsWithoutDroppedRecordsAreUnsealed(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow).start()
+	f.runRandomCommands(400)
+	testutil.RequireNoError(t, f.runSealer())
+	sealed := f.getState().Sealed
+	stored := decision.ListStoredRoots(sealed)
+	if len(stored) == 0 || sealed.DroppedPosition == 0 {
+		t.Fatalf("the sealed history is %v, expected roots with and without dropped records", sealed)
+	}
+	for index, root := range sealed.Roots[:len(sealed.Roots)-len(stored)+1] {
+		if _, err := f.applyToSealing(&statev1.UnsealHistory{Root: root}); (err == nil) != (root == stored[0]) {
+			t.Errorf("the error for root %d is %v, expected one unless it is the first that is stored", index, err)
+		}
+	}
+	f.restart()
+	f.compareAnswers()
+	f.runRandomCommands(200)
+	testutil.RequireNoError(t, f.runSealer())
+	f.compareAnswers()
+}
+
 func TestRarePatientReadsFewObjects(t *testing.T) {
 	t.Parallel()
 	f := newTwins(t, 1, 2, smallWindow).start()

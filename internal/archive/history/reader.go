@@ -62,6 +62,8 @@ type lookup struct {
 	store   Store
 	sealed  *statev1.SealedHistory
 	runMore QueryFunc
+	// skipsLost makes a listing of access records omit those of lost objects.
+	skipsLost bool
 }
 
 // CompleteResult turns a result of query whose Sealed is set into the answer of a group that has dropped nothing. Only the
@@ -70,7 +72,7 @@ func (reader *Reader) CompleteResult(
 	ctx context.Context, decisionGroup uint32, query *statev1.DecisionQuery, result *statev1.DecisionResult, runQuery QueryFunc,
 ) error {
 	request := result.Sealed
-	state := &lookup{reader, reader.openStore(decisionGroup), request.History, runQuery}
+	state := &lookup{Reader: reader, store: reader.openStore(decisionGroup), sealed: request.History, runMore: runQuery}
 	result.Sealed, result.Error = nil, nil
 	var err error
 	switch operation := query.Operation.(type) {
@@ -91,10 +93,22 @@ func (reader *Reader) CompleteResult(
 	}
 	if err != nil {
 		proto.Reset(result)
-		return cmp.Or(ctx.Err(), apierror.New(apierror.Unavailable, "the sealed history of decision group %d cannot be read: %v", decisionGroup, err))
+		failure := apierror.New(apierror.Unavailable, "the sealed history of decision group %d cannot be read: %v", decisionGroup, err)
+		if errors.Is(err, ErrLost) {
+			failure = lossError{failure}
+		}
+		return cmp.Or(ctx.Err(), failure)
 	}
 	return apierror.FromDetail(result.Error)
 }
+
+// lossError also matches [ErrLost], and has the text of the error that it wraps.
+type lossError struct{ error }
+
+func (err lossError) Unwrap() []error { return []error{err.error, ErrLost} }
+
+// isSkipped reports whether err is the loss of an object that the query omits.
+func (state *lookup) isSkipped(err error) bool { return state.skipsLost && errors.Is(err, ErrLost) }
 
 // readObject reads and decodes any intact copy. owner is the object itself, or the index of a part.
 func readObject[Value any](ctx context.Context, state *lookup, id objectID, owner *statev1.HistoryObject, decode func([]byte) (Value, error)) (Value, error) {
@@ -109,6 +123,9 @@ func readObject[Value any](ctx context.Context, state *lookup, id objectID, owne
 	}
 	if slices.ContainsFunc(failures, repository.IsDamage) {
 		state.onDamage(state.store.DecisionGroup, owner)
+		if intact.err != nil && !slices.ContainsFunc(failures, func(err error) bool { return !repository.IsDamage(err) }) {
+			intact.err = lossError{intact.err}
+		}
 	}
 	return decodeCopy(id, intact, decode)
 }
@@ -153,7 +170,10 @@ func (state *lookup) findSegments(ctx context.Context, found, objects []*statev1
 	objects = slices.DeleteFunc(slices.Clone(objects), func(object *statev1.HistoryObject) bool { return !query.isInRange(object) })
 	for batch := range slices.Chunk(objects, parallelReadCount) {
 		children, err := mapInParallel(ctx, batch, func(ctx context.Context, object *statev1.HistoryObject) ([]*statev1.HistoryObject, error) {
-			return state.selectChildren(ctx, object, query.terms)
+			if children, err := state.selectChildren(ctx, object, query.terms); !state.isSkipped(err) {
+				return children, err
+			}
+			return nil, nil
 		})
 		for offset := 0; offset < len(batch) && err == nil && len(found) < query.limit; offset++ {
 			if batch[offset].Level == 0 {
@@ -210,7 +230,10 @@ func (state *lookup) readSegmentAt(ctx context.Context, position uint64) (*segme
 	found, err := state.findSegments(ctx, nil, state.sealed.Roots, search{limit: 1, isInRange: func(object *statev1.HistoryObject) bool {
 		return object.FirstPosition <= position && position < object.EndPosition
 	}})
-	if len(found) == 0 {
+	if len(found) == 0 && err == nil && state.skipsLost {
+		// The search has skipped a lost index.
+		return nil, ErrLost
+	} else if len(found) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("record %d is not sealed", position))
 	}
 	return readCached(ctx, state, state.segments, found[0], decodeSegment)
@@ -285,19 +308,21 @@ func (state *lookup) completeAccessRecords(
 	ctx context.Context, query *statev1.ListAccessRecords, outcomePositions []uint64, result *statev1.DecisionResult,
 ) (err error) {
 	response := result.AccessRecords
-	if len(outcomePositions) > 0 {
+	isStored := decision.DecodeAccessCursor(query.Cursor) >= state.sealed.DroppedSequence
+	if state.skipsLost = query.SkipsLost && (!isStored || len(outcomePositions) > 0); len(outcomePositions) > 0 {
 		for _, record := range response.Records {
 			if record.Transaction != nil {
 				continue
-			} else if record.Transaction, err = state.readOutcome(ctx, outcomePositions[0], nil); err != nil {
+			} else if record.Transaction, err = state.readOutcome(ctx, outcomePositions[0], nil); err != nil && !state.isSkipped(err) {
 				return err
 			}
 			record.TimeUnixMs, outcomePositions = record.Transaction.GetOpenTimeUnixMs(), outcomePositions[1:]
 		}
+		response.Records = slices.DeleteFunc(response.Records, func(record *pomonav1.AccessRecord) bool { return record.Transaction == nil })
 		return nil
 	}
 	err = state.listAccessRecords(ctx, query, response)
-	if err != nil && ctx.Err() == nil && decision.DecodeAccessCursor(query.Cursor) >= state.sealed.DroppedSequence {
+	if err != nil && ctx.Err() == nil && isStored {
 		// The group still has these records, and only lacks their index.
 		operation := &statev1.DecisionQuery_ListAccessRecords{ListAccessRecords: query}
 		scanned, scanErr := state.runMore(ctx, &statev1.DecisionQuery{Operation: operation, IgnoresSealed: true})
@@ -329,7 +354,9 @@ func (state *lookup) listAccessRecords(ctx context.Context, query *statev1.ListA
 	defer func() { response.NextCursor = decision.EncodeAccessCursor(next) }()
 	for _, object := range found {
 		source, err := readCached(ctx, state, state.segments, object, decodeSegment)
-		if err != nil {
+		if state.isSkipped(err) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		for offset, _ := slices.BinarySearch(source.sequences, first); offset < len(source.sequences); offset++ {
@@ -349,7 +376,9 @@ func (state *lookup) listAccessRecords(ctx context.Context, query *statev1.ListA
 				continue
 			}
 			outcome, err := state.readOutcome(ctx, stored.HistoryPosition, source)
-			if err != nil {
+			if state.isSkipped(err) {
+				continue
+			} else if err != nil {
 				return err
 			}
 			response.Records = append(response.Records, decision.DescribeAccess(stored, outcome))

@@ -47,12 +47,13 @@ type Store struct {
 
 // objectID names an object, and verifies its content.
 type objectID struct {
-	name   string
-	sha256 []byte
+	name          string
+	sha256        []byte
+	firstPosition uint64
 }
 
 func (store Store) makeID(kind string, firstPosition uint64, sha256 []byte) objectID {
-	return objectID{fmt.Sprintf("history-%.1x/decision-%d.%s.%012d.%x", sha256, store.DecisionGroup, kind, firstPosition, sha256), sha256}
+	return objectID{fmt.Sprintf("history-%.1x/decision-%d.%s.%012d.%x", sha256, store.DecisionGroup, kind, firstPosition, sha256), sha256, firstPosition}
 }
 
 func (store Store) getID(object *statev1.HistoryObject) objectID {

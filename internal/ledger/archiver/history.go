@@ -210,14 +210,20 @@ func (archiver *Archiver) newSealer(id sharding.GroupID) *history.Sealer {
 }
 
 // repairHistory checks and repairs objects, or else the whole history of a group that this node has a replica of.
-// A lost object is no error: it goes to the node's [lossList].
+// A lost object is no error. Its tree is sealed again if the group has all of its records, and otherwise it goes to the
+// node's [lossList].
 func (archiver *Archiver) repairHistory(ctx context.Context, id sharding.GroupID, objects []*statev1.HistoryObject, check history.Check) error {
+	result, err := archiver.queryLocalDecisions(id, newHistoryQuery())
+	if err != nil && objects != nil {
+		// A query can find damage on a node that has no replica.
+		result, err = archiver.Decisions.QueryDecisions(ctx, id, newHistoryQuery())
+	}
+	sealed := result.GetHistoryPage().GetSealed()
+	roots, storedRoots := sealed.GetRoots(), decision.ListStoredRoots(sealed)
+	if len(roots) == 0 {
+		return err
+	}
 	if objects == nil {
-		result, err := archiver.queryLocalDecisions(id, newHistoryQuery())
-		roots := result.GetHistoryPage().GetSealed().GetRoots()
-		if len(roots) == 0 {
-			return err
-		}
 		// A scrub may outlast its leader, and the next one must not always read the same roots.
 		start := rand.IntN(len(roots))
 		objects = slices.Concat(roots[start:], roots[:start])
@@ -231,8 +237,26 @@ func (archiver *Archiver) repairHistory(ctx context.Context, id sharding.GroupID
 		check.Sources = archiver.listReadableLocations()
 		return store.CheckTree(ctx, objects, check)
 	}
-	check.ReportLoss = func(loss history.Loss) { archiver.recordLoss(id, loss) }
+	firstLostIndex := len(storedRoots)
+	check.ReportLoss = func(loss history.Loss) {
+		position := loss.GetFirstPosition()
+		if index := slices.IndexFunc(storedRoots, func(root *statev1.HistoryObject) bool {
+			return root.FirstPosition <= position && position < root.EndPosition
+		}); index >= 0 {
+			firstLostIndex = min(firstLostIndex, index)
+		} else if position < decision.GetSealedEnd(sealed).EndPosition {
+			archiver.recordLoss(id, loss)
+		}
+	}
 	if err := store.CheckTree(ctx, objects, check); !errors.Is(err, history.ErrLost) {
+		return err
+	} else if firstLostIndex == len(storedRoots) {
+		return nil
+	}
+	root := storedRoots[firstLostIndex]
+	archiver.logger.Warn("a part of the history has no intact copy, and is sealed again from the nodes", "group", id, "position", root.FirstPosition)
+	unseal := &statev1.DecisionCommand_UnsealHistory{UnsealHistory: &statev1.UnsealHistory{Root: root}}
+	if err := archiver.newSealer(id).Propose(ctx, &statev1.DecisionCommand{Operation: unseal}); apierror.GetReason(err) != apierror.Stale {
 		return err
 	}
 	return nil

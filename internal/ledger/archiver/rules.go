@@ -87,7 +87,7 @@ var rulesByKind = map[pomonav1.GroupKind]operationTable[Rule]{
 		RuleNoWait: {
 			"advance_clock", "renew_lease", "stage_chunk", "abort", "confirm_settlement", "release_model", "fail_round", "set_salt_key",
 			"grant_sequences",
-			"seal_history", "drop_history", "remember_keys",
+			"seal_history", "drop_history", "remember_keys", "unseal_history",
 		},
 		RuleApplyAndWait:   {"set_study_state", "require_manifest", "require_policies"},
 		RuleCountAdmission: {"open_transaction", "admit"},

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/archive/history"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/accesslog"
@@ -58,6 +60,8 @@ type memoryLedger struct {
 	transactionCount  uint64
 	// holdResolution answers every query for a hold. If it is nil, the state of each hold is unknown.
 	holdResolution *statev1.HoldResolution
+	// isLogLost makes the access logs unreadable.
+	isLogLost bool
 }
 
 func newMemoryLedger(t *testing.T, version uint32) *memoryLedger {
@@ -116,6 +120,10 @@ func (ledger *memoryLedger) executeCall(call router.Call) error {
 	machine, request := ledger.machines[call.GroupID], statestore.Marshal(call.Request)
 	var result []byte
 	switch {
+	case machine == nil && ledger.isLogLost && call.Request.(*statev1.DecisionQuery).GetListAccessRecords() != nil:
+		if !call.Request.(*statev1.DecisionQuery).GetListAccessRecords().SkipsLost {
+			return errors.Join(apierror.New(apierror.Unavailable, "the segment is missing"), history.ErrLost)
+		}
 	case machine == nil:
 		result = statestore.Marshal(ledger.queryDecisionGroup(call.GroupID.GetIndex(), call.Request.(*statev1.DecisionQuery)))
 	case call.IsQuery:

@@ -77,7 +77,7 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 		}
 	}
 	tokens[0].addUnresolvedHolds()
-	scan, isComplete, err := protocol.searchAccessLog(ctx, tokens)
+	scan, isComplete, err := protocol.searchAccessLog(ctx, tokens, merge.AssumesUnsampled)
 	if err != nil {
 		return false, err
 	}

@@ -314,3 +314,17 @@ func TestMergeChargesTwiceTheShareOfEachRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeOverALostLogFinishesOnceItIsAssumedUnsampled(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Current, 2)
+	ledger.chargeTokens(5, false, 0)
+	ledger.chargeTokens(3, false, 1)
+	ledger.isLogLost = true
+	merge := ledger.makeMerge(0, 1)
+	if _, err := ledger.finishMerge(merge); apierror.GetReason(err) != apierror.Conflict || !ledger.readBudget(0).Merge.Pending {
+		t.Errorf("the error is %v, expected a conflict and a pending merge", err)
+	}
+	merge.AssumesUnsampled = true
+	testutil.Must(ledger.finishMerge(merge))
+	ledger.expectCommitted(0, 5+3+2*3)
+}

@@ -3,14 +3,17 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/archive/history"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
@@ -26,8 +29,9 @@ type overlapScan struct {
 }
 
 // searchAccessLog continues the stored search, if there is one, and reads at least one page unless it is complete.
-// The tokens' spend must be final.
-func (protocol *Protocol) searchAccessLog(ctx context.Context, tokens []tokenBudget) (_ overlapScan, isComplete bool, _ error) {
+// The tokens' spend must be final. With skipsLost, the spend in a lost part of the log stays unseen, which has a bound only if
+// it was unsampled.
+func (protocol *Protocol) searchAccessLog(ctx context.Context, tokens []tokenBudget, skipsLost bool) (_ overlapScan, isComplete bool, _ error) {
 	scan := overlapScan{tokens[0].balance.OverlapSearch, tokens}
 	if int(scan.GetTokenCount()) != len(tokens) {
 		scan.OverlapSearch = &statev1.OverlapSearch{TokenCount: uint32(len(tokens)), FoundUnits: make([]uint64, len(tokens)-1)}
@@ -49,10 +53,13 @@ func (protocol *Protocol) searchAccessLog(ctx context.Context, tokens []tokenBud
 		if !isFirstPage && protocol.environment.GetTime().After(deadline) {
 			return scan, false, nil
 		}
-		listing := &statev1.ListAccessRecords{Cursor: scan.Cursor, AnyPatientIndexes: indexes}
+		listing := &statev1.ListAccessRecords{Cursor: scan.Cursor, AnyPatientIndexes: indexes, SkipsLost: skipsLost}
 		query := &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ListAccessRecords{ListAccessRecords: listing}}
 		result, err := protocol.queryDecisions(router.WithLargeResult(ctx), sharding.MakeDecisionGroupID(scan.DecisionGroup), query)
-		if err != nil {
+		if errors.Is(err, history.ErrLost) {
+			return scan, false, apierror.New(apierror.Conflict, "the person is denied until the merge is repeated: copy the lost object back "+
+				"from a backup, or pass assume_unsampled (--assume-unsampled) if no sampled transaction had both tokens: %s", apierror.GetDetail(err).GetMessage())
+		} else if err != nil {
 			return scan, false, err
 		}
 		scan.addPage(result.AccessRecords)

@@ -155,6 +155,7 @@ type DecisionCommand struct {
 	//	*DecisionCommand_SealHistory
 	//	*DecisionCommand_DropHistory
 	//	*DecisionCommand_RememberKeys
+	//	*DecisionCommand_UnsealHistory
 	//	*DecisionCommand_UpdateGrant
 	//	*DecisionCommand_CloseGrant
 	//	*DecisionCommand_RecordProjectChanges
@@ -421,6 +422,15 @@ func (x *DecisionCommand) GetRememberKeys() *RememberKeys {
 	return nil
 }
 
+func (x *DecisionCommand) GetUnsealHistory() *UnsealHistory {
+	if x != nil {
+		if x, ok := x.Operation.(*DecisionCommand_UnsealHistory); ok {
+			return x.UnsealHistory
+		}
+	}
+	return nil
+}
+
 func (x *DecisionCommand) GetUpdateGrant() *UpdateGrant {
 	if x != nil {
 		if x, ok := x.Operation.(*DecisionCommand_UpdateGrant); ok {
@@ -573,6 +583,10 @@ type DecisionCommand_RememberKeys struct {
 	RememberKeys *RememberKeys `protobuf:"bytes,82,opt,name=remember_keys,json=rememberKeys,proto3,oneof"`
 }
 
+type DecisionCommand_UnsealHistory struct {
+	UnsealHistory *UnsealHistory `protobuf:"bytes,83,opt,name=unseal_history,json=unsealHistory,proto3,oneof"`
+}
+
 type DecisionCommand_UpdateGrant struct {
 	UpdateGrant *UpdateGrant `protobuf:"bytes,90,opt,name=update_grant,json=updateGrant,proto3,oneof"`
 }
@@ -640,6 +654,8 @@ func (*DecisionCommand_SealHistory) isDecisionCommand_Operation() {}
 func (*DecisionCommand_DropHistory) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_RememberKeys) isDecisionCommand_Operation() {}
+
+func (*DecisionCommand_UnsealHistory) isDecisionCommand_Operation() {}
 
 func (*DecisionCommand_UpdateGrant) isDecisionCommand_Operation() {}
 
@@ -5907,7 +5923,7 @@ var File_pomona_state_v1_decision_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/grant.proto\x1a\x1cpomona/state/v1/growth.proto\x1a\x1dpomona/state/v1/history.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x1cpomona/state/v1/tuning.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/bundle.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\x1a\x16pomona/v1/tuning.proto\"\xb7\x10\n" +
+	"\x1epomona/state/v1/decision.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/grant.proto\x1a\x1cpomona/state/v1/growth.proto\x1a\x1dpomona/state/v1/history.proto\x1a\x1bpomona/state/v1/shard.proto\x1a\x1cpomona/state/v1/tuning.proto\x1a\x16pomona/v1/access.proto\x1a\x15pomona/v1/audit.proto\x1a\x16pomona/v1/budget.proto\x1a\x16pomona/v1/bundle.proto\x1a\x15pomona/v1/error.proto\x1a\x17pomona/v1/outcome.proto\x1a\x15pomona/v1/round.proto\x1a\x15pomona/v1/study.proto\x1a\x16pomona/v1/tuning.proto\"\x80\x11\n" +
 	"\x0fDecisionCommand\x12D\n" +
 	"\radvance_clock\x18\x01 \x01(\v2\x1d.pomona.state.v1.AdvanceClockH\x00R\fadvanceClock\x12>\n" +
 	"\vstage_chunk\x18\x02 \x01(\v2\x1b.pomona.state.v1.StageChunkH\x00R\n" +
@@ -5937,7 +5953,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\rrestore_group\x18G \x01(\v2\x1d.pomona.state.v1.RestoreGroupH\x00R\frestoreGroup\x12A\n" +
 	"\fseal_history\x18P \x01(\v2\x1c.pomona.state.v1.SealHistoryH\x00R\vsealHistory\x12A\n" +
 	"\fdrop_history\x18Q \x01(\v2\x1c.pomona.state.v1.DropHistoryH\x00R\vdropHistory\x12D\n" +
-	"\rremember_keys\x18R \x01(\v2\x1d.pomona.state.v1.RememberKeysH\x00R\frememberKeys\x12A\n" +
+	"\rremember_keys\x18R \x01(\v2\x1d.pomona.state.v1.RememberKeysH\x00R\frememberKeys\x12G\n" +
+	"\x0eunseal_history\x18S \x01(\v2\x1e.pomona.state.v1.UnsealHistoryH\x00R\runsealHistory\x12A\n" +
 	"\fupdate_grant\x18Z \x01(\v2\x1c.pomona.state.v1.UpdateGrantH\x00R\vupdateGrant\x12>\n" +
 	"\vclose_grant\x18[ \x01(\v2\x1b.pomona.state.v1.CloseGrantH\x00R\n" +
 	"closeGrant\x12]\n" +
@@ -6503,56 +6520,57 @@ var file_pomona_state_v1_decision_proto_goTypes = []any{
 	(*SealHistory)(nil),                  // 59: pomona.state.v1.SealHistory
 	(*DropHistory)(nil),                  // 60: pomona.state.v1.DropHistory
 	(*RememberKeys)(nil),                 // 61: pomona.state.v1.RememberKeys
-	(*UpdateGrant)(nil),                  // 62: pomona.state.v1.UpdateGrant
-	(*CloseGrant)(nil),                   // 63: pomona.state.v1.CloseGrant
-	(*RecordProjectChanges)(nil),         // 64: pomona.state.v1.RecordProjectChanges
-	(*UpdateStudy)(nil),                  // 65: pomona.state.v1.UpdateStudy
-	(*DelegateNames)(nil),                // 66: pomona.state.v1.DelegateNames
-	(*v1.GetStudyRequest)(nil),           // 67: pomona.v1.GetStudyRequest
-	(*v1.ListStudiesRequest)(nil),        // 68: pomona.v1.ListStudiesRequest
-	(*v1.ListAttemptsRequest)(nil),       // 69: pomona.v1.ListAttemptsRequest
-	(*v1.GetModelRequest)(nil),           // 70: pomona.v1.GetModelRequest
-	(*v1.ListModelsRequest)(nil),         // 71: pomona.v1.ListModelsRequest
-	(*v1.ListAuditRecordsRequest)(nil),   // 72: pomona.v1.ListAuditRecordsRequest
-	(*v1.GetReceiptRequest)(nil),         // 73: pomona.v1.GetReceiptRequest
-	(*ListAccessRecords)(nil),            // 74: pomona.state.v1.ListAccessRecords
-	(*v1.ListPoliciesRequest)(nil),       // 75: pomona.v1.ListPoliciesRequest
-	(*ReadHistory)(nil),                  // 76: pomona.state.v1.ReadHistory
-	(*DeriveSalts)(nil),                  // 77: pomona.state.v1.DeriveSalts
-	(*ListOpenStudies)(nil),              // 78: pomona.state.v1.ListOpenStudies
-	(*v1.GetBundleRequest)(nil),          // 79: pomona.v1.GetBundleRequest
-	(*FindOwner)(nil),                    // 80: pomona.state.v1.FindOwner
-	(*v1.Error)(nil),                     // 81: pomona.v1.Error
-	(*v1.Outcome)(nil),                   // 82: pomona.v1.Outcome
-	(*v1.OpenAttemptResponse)(nil),       // 83: pomona.v1.OpenAttemptResponse
-	(*v1.Study)(nil),                     // 84: pomona.v1.Study
-	(*v1.ListAttemptsResponse)(nil),      // 85: pomona.v1.ListAttemptsResponse
-	(*v1.GetModelResponse)(nil),          // 86: pomona.v1.GetModelResponse
-	(*v1.ListModelsResponse)(nil),        // 87: pomona.v1.ListModelsResponse
-	(*v1.GetCommittedRoundResponse)(nil), // 88: pomona.v1.GetCommittedRoundResponse
-	(*v1.ListAuditRecordsResponse)(nil),  // 89: pomona.v1.ListAuditRecordsResponse
-	(*v1.LeasePeer)(nil),                 // 90: pomona.v1.LeasePeer
-	(*v1.ListAccessRecordsResponse)(nil), // 91: pomona.v1.ListAccessRecordsResponse
-	(*HistoryPage)(nil),                  // 92: pomona.state.v1.HistoryPage
-	(*SealedLookup)(nil),                 // 93: pomona.state.v1.SealedLookup
-	(*DroppedStudy)(nil),                 // 94: pomona.state.v1.DroppedStudy
-	(*GrantResult)(nil),                  // 95: pomona.state.v1.GrantResult
-	(*v1.AttemptID)(nil),                 // 96: pomona.v1.AttemptID
-	(*v1.TransactionID)(nil),             // 97: pomona.v1.TransactionID
-	(*Exhaustion)(nil),                   // 98: pomona.state.v1.Exhaustion
-	(*v1.SurvivorCertificate)(nil),       // 99: pomona.v1.SurvivorCertificate
-	(*v1.Policy)(nil),                    // 100: pomona.v1.Policy
-	(v1.LeaseMode)(0),                    // 101: pomona.v1.LeaseMode
-	(v1.StudyState)(0),                   // 102: pomona.v1.StudyState
-	(*StudyGrant)(nil),                   // 103: pomona.state.v1.StudyGrant
-	(*v1.Tuning)(nil),                    // 104: pomona.v1.Tuning
-	(*v1.Evaluation)(nil),                // 105: pomona.v1.Evaluation
-	(*v1.StageTimings)(nil),              // 106: pomona.v1.StageTimings
-	(*v1.NoiseCheck)(nil),                // 107: pomona.v1.NoiseCheck
-	(*Settle)(nil),                       // 108: pomona.state.v1.Settle
-	(*v1.GetCommittedRoundRequest)(nil),  // 109: pomona.v1.GetCommittedRoundRequest
-	(*ShardDecision)(nil),                // 110: pomona.state.v1.ShardDecision
-	(*v1.ModelVersion)(nil),              // 111: pomona.v1.ModelVersion
+	(*UnsealHistory)(nil),                // 62: pomona.state.v1.UnsealHistory
+	(*UpdateGrant)(nil),                  // 63: pomona.state.v1.UpdateGrant
+	(*CloseGrant)(nil),                   // 64: pomona.state.v1.CloseGrant
+	(*RecordProjectChanges)(nil),         // 65: pomona.state.v1.RecordProjectChanges
+	(*UpdateStudy)(nil),                  // 66: pomona.state.v1.UpdateStudy
+	(*DelegateNames)(nil),                // 67: pomona.state.v1.DelegateNames
+	(*v1.GetStudyRequest)(nil),           // 68: pomona.v1.GetStudyRequest
+	(*v1.ListStudiesRequest)(nil),        // 69: pomona.v1.ListStudiesRequest
+	(*v1.ListAttemptsRequest)(nil),       // 70: pomona.v1.ListAttemptsRequest
+	(*v1.GetModelRequest)(nil),           // 71: pomona.v1.GetModelRequest
+	(*v1.ListModelsRequest)(nil),         // 72: pomona.v1.ListModelsRequest
+	(*v1.ListAuditRecordsRequest)(nil),   // 73: pomona.v1.ListAuditRecordsRequest
+	(*v1.GetReceiptRequest)(nil),         // 74: pomona.v1.GetReceiptRequest
+	(*ListAccessRecords)(nil),            // 75: pomona.state.v1.ListAccessRecords
+	(*v1.ListPoliciesRequest)(nil),       // 76: pomona.v1.ListPoliciesRequest
+	(*ReadHistory)(nil),                  // 77: pomona.state.v1.ReadHistory
+	(*DeriveSalts)(nil),                  // 78: pomona.state.v1.DeriveSalts
+	(*ListOpenStudies)(nil),              // 79: pomona.state.v1.ListOpenStudies
+	(*v1.GetBundleRequest)(nil),          // 80: pomona.v1.GetBundleRequest
+	(*FindOwner)(nil),                    // 81: pomona.state.v1.FindOwner
+	(*v1.Error)(nil),                     // 82: pomona.v1.Error
+	(*v1.Outcome)(nil),                   // 83: pomona.v1.Outcome
+	(*v1.OpenAttemptResponse)(nil),       // 84: pomona.v1.OpenAttemptResponse
+	(*v1.Study)(nil),                     // 85: pomona.v1.Study
+	(*v1.ListAttemptsResponse)(nil),      // 86: pomona.v1.ListAttemptsResponse
+	(*v1.GetModelResponse)(nil),          // 87: pomona.v1.GetModelResponse
+	(*v1.ListModelsResponse)(nil),        // 88: pomona.v1.ListModelsResponse
+	(*v1.GetCommittedRoundResponse)(nil), // 89: pomona.v1.GetCommittedRoundResponse
+	(*v1.ListAuditRecordsResponse)(nil),  // 90: pomona.v1.ListAuditRecordsResponse
+	(*v1.LeasePeer)(nil),                 // 91: pomona.v1.LeasePeer
+	(*v1.ListAccessRecordsResponse)(nil), // 92: pomona.v1.ListAccessRecordsResponse
+	(*HistoryPage)(nil),                  // 93: pomona.state.v1.HistoryPage
+	(*SealedLookup)(nil),                 // 94: pomona.state.v1.SealedLookup
+	(*DroppedStudy)(nil),                 // 95: pomona.state.v1.DroppedStudy
+	(*GrantResult)(nil),                  // 96: pomona.state.v1.GrantResult
+	(*v1.AttemptID)(nil),                 // 97: pomona.v1.AttemptID
+	(*v1.TransactionID)(nil),             // 98: pomona.v1.TransactionID
+	(*Exhaustion)(nil),                   // 99: pomona.state.v1.Exhaustion
+	(*v1.SurvivorCertificate)(nil),       // 100: pomona.v1.SurvivorCertificate
+	(*v1.Policy)(nil),                    // 101: pomona.v1.Policy
+	(v1.LeaseMode)(0),                    // 102: pomona.v1.LeaseMode
+	(v1.StudyState)(0),                   // 103: pomona.v1.StudyState
+	(*StudyGrant)(nil),                   // 104: pomona.state.v1.StudyGrant
+	(*v1.Tuning)(nil),                    // 105: pomona.v1.Tuning
+	(*v1.Evaluation)(nil),                // 106: pomona.v1.Evaluation
+	(*v1.StageTimings)(nil),              // 107: pomona.v1.StageTimings
+	(*v1.NoiseCheck)(nil),                // 108: pomona.v1.NoiseCheck
+	(*Settle)(nil),                       // 109: pomona.state.v1.Settle
+	(*v1.GetCommittedRoundRequest)(nil),  // 110: pomona.v1.GetCommittedRoundRequest
+	(*ShardDecision)(nil),                // 111: pomona.state.v1.ShardDecision
+	(*v1.ModelVersion)(nil),              // 112: pomona.v1.ModelVersion
 }
 var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	9,   // 0: pomona.state.v1.DecisionCommand.advance_clock:type_name -> pomona.state.v1.AdvanceClock
@@ -6579,143 +6597,144 @@ var file_pomona_state_v1_decision_proto_depIdxs = []int32{
 	59,  // 21: pomona.state.v1.DecisionCommand.seal_history:type_name -> pomona.state.v1.SealHistory
 	60,  // 22: pomona.state.v1.DecisionCommand.drop_history:type_name -> pomona.state.v1.DropHistory
 	61,  // 23: pomona.state.v1.DecisionCommand.remember_keys:type_name -> pomona.state.v1.RememberKeys
-	62,  // 24: pomona.state.v1.DecisionCommand.update_grant:type_name -> pomona.state.v1.UpdateGrant
-	63,  // 25: pomona.state.v1.DecisionCommand.close_grant:type_name -> pomona.state.v1.CloseGrant
-	64,  // 26: pomona.state.v1.DecisionCommand.record_project_changes:type_name -> pomona.state.v1.RecordProjectChanges
-	65,  // 27: pomona.state.v1.DecisionCommand.update_study:type_name -> pomona.state.v1.UpdateStudy
-	66,  // 28: pomona.state.v1.DecisionCommand.delegate_names:type_name -> pomona.state.v1.DelegateNames
-	11,  // 29: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
-	6,   // 30: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
-	40,  // 31: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
-	42,  // 32: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
-	67,  // 33: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
-	68,  // 34: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
-	69,  // 35: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
-	70,  // 36: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
-	71,  // 37: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
-	44,  // 38: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
-	47,  // 39: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
-	72,  // 40: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
-	73,  // 41: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
-	74,  // 42: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	46,  // 43: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
-	75,  // 44: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
-	58,  // 45: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
-	76,  // 46: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
-	77,  // 47: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
-	78,  // 48: pomona.state.v1.DecisionQuery.list_open_studies:type_name -> pomona.state.v1.ListOpenStudies
-	79,  // 49: pomona.state.v1.DecisionQuery.get_bundle:type_name -> pomona.v1.GetBundleRequest
-	80,  // 50: pomona.state.v1.DecisionQuery.find_owner:type_name -> pomona.state.v1.FindOwner
-	4,   // 51: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
-	81,  // 52: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
-	82,  // 53: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
-	7,   // 54: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
-	83,  // 55: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
-	84,  // 56: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
-	41,  // 57: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
-	43,  // 58: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
-	85,  // 59: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
-	86,  // 60: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
-	87,  // 61: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
-	88,  // 62: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
-	48,  // 63: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
-	89,  // 64: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
-	90,  // 65: pomona.state.v1.DecisionResult.lease_peers:type_name -> pomona.v1.LeasePeer
-	91,  // 66: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	28,  // 67: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
-	18,  // 68: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
-	10,  // 69: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
-	10,  // 70: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
-	10,  // 71: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
-	10,  // 72: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
-	92,  // 73: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
-	93,  // 74: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
-	94,  // 75: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
-	95,  // 76: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
-	10,  // 77: pomona.state.v1.DecisionResult.bundle:type_name -> pomona.state.v1.Blob
-	96,  // 78: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
-	97,  // 79: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
-	8,   // 80: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
-	8,   // 81: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
-	10,  // 82: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
-	0,   // 83: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
-	11,  // 84: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
-	14,  // 85: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
-	55,  // 86: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 87: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
-	97,  // 88: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
-	19,  // 89: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
-	20,  // 90: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
-	16,  // 91: pomona.state.v1.OpenTransaction.granted:type_name -> pomona.state.v1.GrantedOpening
-	24,  // 92: pomona.state.v1.GrantedOpening.admit:type_name -> pomona.state.v1.Admit
-	8,   // 93: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
-	97,  // 94: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
-	20,  // 95: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
-	22,  // 96: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
-	6,   // 97: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
-	8,   // 98: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
-	20,  // 99: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
-	98,  // 100: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
-	6,   // 101: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
-	10,  // 102: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
-	26,  // 103: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
-	8,   // 104: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
-	20,  // 105: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
-	99,  // 106: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
-	10,  // 107: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
-	10,  // 108: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
-	29,  // 109: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
-	10,  // 110: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
-	100, // 111: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
-	10,  // 112: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
-	6,   // 113: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
-	32,  // 114: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
-	34,  // 115: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
-	101, // 116: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
-	102, // 117: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
-	96,  // 118: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 119: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
-	103, // 120: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
-	104, // 121: pomona.state.v1.CreateStudy.tuning:type_name -> pomona.v1.Tuning
-	10,  // 122: pomona.state.v1.CreateStudy.bundle:type_name -> pomona.state.v1.Blob
-	96,  // 123: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
-	10,  // 124: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
-	10,  // 125: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
-	105, // 126: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
-	106, // 127: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
-	10,  // 128: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
-	107, // 129: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
-	10,  // 130: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
-	1,   // 131: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
-	32,  // 132: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
-	108, // 133: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
-	109, // 134: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
-	72,  // 135: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
-	32,  // 136: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
-	56,  // 137: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
-	82,  // 138: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
-	7,   // 139: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
-	110, // 140: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
-	10,  // 141: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
-	38,  // 142: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
-	102, // 143: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
-	26,  // 144: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
-	55,  // 145: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
-	10,  // 146: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
-	107, // 147: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
-	104, // 148: pomona.state.v1.StudyRecord.tuning:type_name -> pomona.v1.Tuning
-	104, // 149: pomona.state.v1.StudyRecord.committed_tuning:type_name -> pomona.v1.Tuning
-	111, // 150: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
-	10,  // 151: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
-	10,  // 152: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
-	10,  // 153: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
-	10,  // 154: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
-	10,  // 155: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
-	156, // [156:156] is the sub-list for method output_type
-	156, // [156:156] is the sub-list for method input_type
-	156, // [156:156] is the sub-list for extension type_name
-	156, // [156:156] is the sub-list for extension extendee
-	0,   // [0:156] is the sub-list for field type_name
+	62,  // 24: pomona.state.v1.DecisionCommand.unseal_history:type_name -> pomona.state.v1.UnsealHistory
+	63,  // 25: pomona.state.v1.DecisionCommand.update_grant:type_name -> pomona.state.v1.UpdateGrant
+	64,  // 26: pomona.state.v1.DecisionCommand.close_grant:type_name -> pomona.state.v1.CloseGrant
+	65,  // 27: pomona.state.v1.DecisionCommand.record_project_changes:type_name -> pomona.state.v1.RecordProjectChanges
+	66,  // 28: pomona.state.v1.DecisionCommand.update_study:type_name -> pomona.state.v1.UpdateStudy
+	67,  // 29: pomona.state.v1.DecisionCommand.delegate_names:type_name -> pomona.state.v1.DelegateNames
+	11,  // 30: pomona.state.v1.DecisionCommand.attached_chunks:type_name -> pomona.state.v1.StageChunk
+	6,   // 31: pomona.state.v1.DecisionQuery.get_outcome:type_name -> pomona.state.v1.Subject
+	40,  // 32: pomona.state.v1.DecisionQuery.resolve_holds:type_name -> pomona.state.v1.ResolveHolds
+	42,  // 33: pomona.state.v1.DecisionQuery.get_settlements:type_name -> pomona.state.v1.GetSettlements
+	68,  // 34: pomona.state.v1.DecisionQuery.get_study:type_name -> pomona.v1.GetStudyRequest
+	69,  // 35: pomona.state.v1.DecisionQuery.list_studies:type_name -> pomona.v1.ListStudiesRequest
+	70,  // 36: pomona.state.v1.DecisionQuery.list_attempts:type_name -> pomona.v1.ListAttemptsRequest
+	71,  // 37: pomona.state.v1.DecisionQuery.get_model:type_name -> pomona.v1.GetModelRequest
+	72,  // 38: pomona.state.v1.DecisionQuery.list_models:type_name -> pomona.v1.ListModelsRequest
+	44,  // 39: pomona.state.v1.DecisionQuery.get_committed_round:type_name -> pomona.state.v1.GetCommittedRound
+	47,  // 40: pomona.state.v1.DecisionQuery.get_statistics:type_name -> pomona.state.v1.GetDecisionStatistics
+	73,  // 41: pomona.state.v1.DecisionQuery.list_audit_records:type_name -> pomona.v1.ListAuditRecordsRequest
+	74,  // 42: pomona.state.v1.DecisionQuery.get_release_record:type_name -> pomona.v1.GetReceiptRequest
+	75,  // 43: pomona.state.v1.DecisionQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	46,  // 44: pomona.state.v1.DecisionQuery.list_unrestricted_records:type_name -> pomona.state.v1.ListUnrestrictedRecords
+	76,  // 45: pomona.state.v1.DecisionQuery.list_required_policies:type_name -> pomona.v1.ListPoliciesRequest
+	58,  // 46: pomona.state.v1.DecisionQuery.read_chunk:type_name -> pomona.state.v1.ReadChunk
+	77,  // 47: pomona.state.v1.DecisionQuery.read_history:type_name -> pomona.state.v1.ReadHistory
+	78,  // 48: pomona.state.v1.DecisionQuery.derive_salts:type_name -> pomona.state.v1.DeriveSalts
+	79,  // 49: pomona.state.v1.DecisionQuery.list_open_studies:type_name -> pomona.state.v1.ListOpenStudies
+	80,  // 50: pomona.state.v1.DecisionQuery.get_bundle:type_name -> pomona.v1.GetBundleRequest
+	81,  // 51: pomona.state.v1.DecisionQuery.find_owner:type_name -> pomona.state.v1.FindOwner
+	4,   // 52: pomona.state.v1.DecisionQuery.study_page:type_name -> pomona.state.v1.StudyPage
+	82,  // 53: pomona.state.v1.DecisionResult.error:type_name -> pomona.v1.Error
+	83,  // 54: pomona.state.v1.DecisionResult.outcome:type_name -> pomona.v1.Outcome
+	7,   // 55: pomona.state.v1.DecisionResult.reservation:type_name -> pomona.state.v1.Reservation
+	84,  // 56: pomona.state.v1.DecisionResult.opened_attempt:type_name -> pomona.v1.OpenAttemptResponse
+	85,  // 57: pomona.state.v1.DecisionResult.studies:type_name -> pomona.v1.Study
+	41,  // 58: pomona.state.v1.DecisionResult.resolutions:type_name -> pomona.state.v1.HoldResolution
+	43,  // 59: pomona.state.v1.DecisionResult.settlements:type_name -> pomona.state.v1.Settlement
+	86,  // 60: pomona.state.v1.DecisionResult.attempts:type_name -> pomona.v1.ListAttemptsResponse
+	87,  // 61: pomona.state.v1.DecisionResult.model:type_name -> pomona.v1.GetModelResponse
+	88,  // 62: pomona.state.v1.DecisionResult.models:type_name -> pomona.v1.ListModelsResponse
+	89,  // 63: pomona.state.v1.DecisionResult.committed_round:type_name -> pomona.v1.GetCommittedRoundResponse
+	48,  // 64: pomona.state.v1.DecisionResult.statistics:type_name -> pomona.state.v1.DecisionStatistics
+	90,  // 65: pomona.state.v1.DecisionResult.audit_records:type_name -> pomona.v1.ListAuditRecordsResponse
+	91,  // 66: pomona.state.v1.DecisionResult.lease_peers:type_name -> pomona.v1.LeasePeer
+	92,  // 67: pomona.state.v1.DecisionResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	28,  // 68: pomona.state.v1.DecisionResult.required_policies:type_name -> pomona.state.v1.RequirePolicies
+	18,  // 69: pomona.state.v1.DecisionResult.grant:type_name -> pomona.state.v1.SequenceGrant
+	10,  // 70: pomona.state.v1.DecisionResult.weights:type_name -> pomona.state.v1.Blob
+	10,  // 71: pomona.state.v1.DecisionResult.optimizer_state:type_name -> pomona.state.v1.Blob
+	10,  // 72: pomona.state.v1.DecisionResult.steps:type_name -> pomona.state.v1.Blob
+	10,  // 73: pomona.state.v1.DecisionResult.masked_sum:type_name -> pomona.state.v1.Blob
+	93,  // 74: pomona.state.v1.DecisionResult.history_page:type_name -> pomona.state.v1.HistoryPage
+	94,  // 75: pomona.state.v1.DecisionResult.sealed:type_name -> pomona.state.v1.SealedLookup
+	95,  // 76: pomona.state.v1.DecisionResult.dropped_study:type_name -> pomona.state.v1.DroppedStudy
+	96,  // 77: pomona.state.v1.DecisionResult.grant_result:type_name -> pomona.state.v1.GrantResult
+	10,  // 78: pomona.state.v1.DecisionResult.bundle:type_name -> pomona.state.v1.Blob
+	97,  // 79: pomona.state.v1.Subject.attempt:type_name -> pomona.v1.AttemptID
+	98,  // 80: pomona.state.v1.Subject.transaction:type_name -> pomona.v1.TransactionID
+	8,   // 81: pomona.state.v1.Reservation.admitted:type_name -> pomona.state.v1.ShardPatients
+	8,   // 82: pomona.state.v1.Reservation.presumed:type_name -> pomona.state.v1.ShardPatients
+	10,  // 83: pomona.state.v1.StageChunk.blob:type_name -> pomona.state.v1.Blob
+	0,   // 84: pomona.state.v1.StageChunk.kind:type_name -> pomona.state.v1.BlobKind
+	11,  // 85: pomona.state.v1.RestoreChunk.chunk:type_name -> pomona.state.v1.StageChunk
+	14,  // 86: pomona.state.v1.RestoreGroup.studies:type_name -> pomona.state.v1.StudyRestore
+	55,  // 87: pomona.state.v1.StudyRestore.recovered_models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 88: pomona.state.v1.StudyRestore.optimizer_state:type_name -> pomona.state.v1.Blob
+	98,  // 89: pomona.state.v1.OpenTransaction.id:type_name -> pomona.v1.TransactionID
+	19,  // 90: pomona.state.v1.OpenTransaction.presumption:type_name -> pomona.state.v1.Presumption
+	20,  // 91: pomona.state.v1.OpenTransaction.report:type_name -> pomona.state.v1.PresumptionReport
+	16,  // 92: pomona.state.v1.OpenTransaction.granted:type_name -> pomona.state.v1.GrantedOpening
+	24,  // 93: pomona.state.v1.GrantedOpening.admit:type_name -> pomona.state.v1.Admit
+	8,   // 94: pomona.state.v1.Presumption.patients:type_name -> pomona.state.v1.ShardPatients
+	98,  // 95: pomona.state.v1.PresumptionReport.id:type_name -> pomona.v1.TransactionID
+	20,  // 96: pomona.state.v1.ReportPresumptions.reports:type_name -> pomona.state.v1.PresumptionReport
+	22,  // 97: pomona.state.v1.OpenAttempt.request:type_name -> pomona.state.v1.AttemptOpening
+	6,   // 98: pomona.state.v1.Admit.subject:type_name -> pomona.state.v1.Subject
+	8,   // 99: pomona.state.v1.Admit.admitted:type_name -> pomona.state.v1.ShardPatients
+	20,  // 100: pomona.state.v1.Admit.report:type_name -> pomona.state.v1.PresumptionReport
+	99,  // 101: pomona.state.v1.Admit.exhaustion:type_name -> pomona.state.v1.Exhaustion
+	6,   // 102: pomona.state.v1.Commit.subject:type_name -> pomona.state.v1.Subject
+	10,  // 103: pomona.state.v1.Commit.staged_uncharged_patient_set:type_name -> pomona.state.v1.Blob
+	26,  // 104: pomona.state.v1.Commit.round:type_name -> pomona.state.v1.RoundCommit
+	8,   // 105: pomona.state.v1.Commit.checked_sets:type_name -> pomona.state.v1.ShardPatients
+	20,  // 106: pomona.state.v1.Commit.report:type_name -> pomona.state.v1.PresumptionReport
+	100, // 107: pomona.state.v1.RoundCommit.certificate:type_name -> pomona.v1.SurvivorCertificate
+	10,  // 108: pomona.state.v1.RoundCommit.masked_sum:type_name -> pomona.state.v1.Blob
+	10,  // 109: pomona.state.v1.RoundCommit.unmasking_record:type_name -> pomona.state.v1.Blob
+	29,  // 110: pomona.state.v1.RoundCommit.packages:type_name -> pomona.state.v1.StagedPackage
+	10,  // 111: pomona.state.v1.RoundCommit.survivors:type_name -> pomona.state.v1.Blob
+	101, // 112: pomona.state.v1.RequirePolicies.policies:type_name -> pomona.v1.Policy
+	10,  // 113: pomona.state.v1.StagedPackage.package:type_name -> pomona.state.v1.Blob
+	6,   // 114: pomona.state.v1.Abort.subject:type_name -> pomona.state.v1.Subject
+	32,  // 115: pomona.state.v1.ConfirmSettlement.cursors:type_name -> pomona.state.v1.ShardCursor
+	34,  // 116: pomona.state.v1.RenewLease.request:type_name -> pomona.state.v1.LeaseRenewal
+	102, // 117: pomona.state.v1.LeaseRenewal.mode:type_name -> pomona.v1.LeaseMode
+	103, // 118: pomona.state.v1.SetStudyState.state:type_name -> pomona.v1.StudyState
+	97,  // 119: pomona.state.v1.FailRound.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 120: pomona.state.v1.CreateStudy.initial_weights:type_name -> pomona.state.v1.Blob
+	104, // 121: pomona.state.v1.CreateStudy.grant:type_name -> pomona.state.v1.StudyGrant
+	105, // 122: pomona.state.v1.CreateStudy.tuning:type_name -> pomona.v1.Tuning
+	10,  // 123: pomona.state.v1.CreateStudy.bundle:type_name -> pomona.state.v1.Blob
+	97,  // 124: pomona.state.v1.ReleaseModel.attempt:type_name -> pomona.v1.AttemptID
+	10,  // 125: pomona.state.v1.ReleaseModel.weights:type_name -> pomona.state.v1.Blob
+	10,  // 126: pomona.state.v1.ReleaseModel.optimizer_state:type_name -> pomona.state.v1.Blob
+	106, // 127: pomona.state.v1.ReleaseModel.evaluation:type_name -> pomona.v1.Evaluation
+	107, // 128: pomona.state.v1.ReleaseModel.timings:type_name -> pomona.v1.StageTimings
+	10,  // 129: pomona.state.v1.ReleaseModel.evaluation_report:type_name -> pomona.state.v1.Blob
+	108, // 130: pomona.state.v1.ReleaseModel.noise_check:type_name -> pomona.v1.NoiseCheck
+	10,  // 131: pomona.state.v1.ReleaseModel.step:type_name -> pomona.state.v1.Blob
+	1,   // 132: pomona.state.v1.HoldResolution.state:type_name -> pomona.state.v1.HoldState
+	32,  // 133: pomona.state.v1.GetSettlements.cursors:type_name -> pomona.state.v1.ShardCursor
+	109, // 134: pomona.state.v1.Settlement.settle:type_name -> pomona.state.v1.Settle
+	110, // 135: pomona.state.v1.GetCommittedRound.request:type_name -> pomona.v1.GetCommittedRoundRequest
+	73,  // 136: pomona.state.v1.ListUnrestrictedRecords.request:type_name -> pomona.v1.ListAuditRecordsRequest
+	32,  // 137: pomona.state.v1.DecisionGroupRecord.cursors:type_name -> pomona.state.v1.ShardCursor
+	56,  // 138: pomona.state.v1.DecisionGroupRecord.salt:type_name -> pomona.state.v1.SaltRecord
+	83,  // 139: pomona.state.v1.TransactionRecord.outcome:type_name -> pomona.v1.Outcome
+	7,   // 140: pomona.state.v1.TransactionRecord.reservation:type_name -> pomona.state.v1.Reservation
+	111, // 141: pomona.state.v1.QueuedDecisionRecord.decision:type_name -> pomona.state.v1.ShardDecision
+	10,  // 142: pomona.state.v1.StagedBlobRecord.blob:type_name -> pomona.state.v1.Blob
+	38,  // 143: pomona.state.v1.StudyRecord.definition:type_name -> pomona.state.v1.CreateStudy
+	103, // 144: pomona.state.v1.StudyRecord.state:type_name -> pomona.v1.StudyState
+	26,  // 145: pomona.state.v1.StudyRecord.committed_round:type_name -> pomona.state.v1.RoundCommit
+	55,  // 146: pomona.state.v1.StudyRecord.models:type_name -> pomona.state.v1.ModelRecord
+	10,  // 147: pomona.state.v1.StudyRecord.optimizer_state:type_name -> pomona.state.v1.Blob
+	108, // 148: pomona.state.v1.StudyRecord.noise_check:type_name -> pomona.v1.NoiseCheck
+	105, // 149: pomona.state.v1.StudyRecord.tuning:type_name -> pomona.v1.Tuning
+	105, // 150: pomona.state.v1.StudyRecord.committed_tuning:type_name -> pomona.v1.Tuning
+	112, // 151: pomona.state.v1.ModelRecord.metadata:type_name -> pomona.v1.ModelVersion
+	10,  // 152: pomona.state.v1.ModelRecord.weights:type_name -> pomona.state.v1.Blob
+	10,  // 153: pomona.state.v1.ModelRecord.survivors:type_name -> pomona.state.v1.Blob
+	10,  // 154: pomona.state.v1.ModelRecord.evaluation_report:type_name -> pomona.state.v1.Blob
+	10,  // 155: pomona.state.v1.ModelRecord.steps:type_name -> pomona.state.v1.Blob
+	10,  // 156: pomona.state.v1.ReadChunk.blob:type_name -> pomona.state.v1.Blob
+	157, // [157:157] is the sub-list for method output_type
+	157, // [157:157] is the sub-list for method input_type
+	157, // [157:157] is the sub-list for extension type_name
+	157, // [157:157] is the sub-list for extension extendee
+	0,   // [0:157] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_decision_proto_init() }
@@ -6753,6 +6772,7 @@ func file_pomona_state_v1_decision_proto_init() {
 		(*DecisionCommand_SealHistory)(nil),
 		(*DecisionCommand_DropHistory)(nil),
 		(*DecisionCommand_RememberKeys)(nil),
+		(*DecisionCommand_UnsealHistory)(nil),
 		(*DecisionCommand_UpdateGrant)(nil),
 		(*DecisionCommand_CloseGrant)(nil),
 		(*DecisionCommand_RecordProjectChanges)(nil),

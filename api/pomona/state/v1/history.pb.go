@@ -455,6 +455,52 @@ func (x *SealHistory) GetRoot() *HistoryObject {
 	return nil
 }
 
+// UnsealHistory removes root, of which no record is dropped, and the roots after
+// it. The leader then seals those records again.
+type UnsealHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          *HistoryObject         `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsealHistory) Reset() {
+	*x = UnsealHistory{}
+	mi := &file_pomona_state_v1_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsealHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsealHistory) ProtoMessage() {}
+
+func (x *UnsealHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsealHistory.ProtoReflect.Descriptor instead.
+func (*UnsealHistory) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UnsealHistory) GetRoot() *HistoryObject {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 // DropHistory deletes the oldest sealed records. Its proposer has read them back
 // from two locations, and has computed both hashes from that copy. The group
 // rejects the command unless its own records have the same hashes.
@@ -475,7 +521,7 @@ type DropHistory struct {
 
 func (x *DropHistory) Reset() {
 	*x = DropHistory{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +533,7 @@ func (x *DropHistory) String() string {
 func (*DropHistory) ProtoMessage() {}
 
 func (x *DropHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[6]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +546,7 @@ func (x *DropHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropHistory.ProtoReflect.Descriptor instead.
 func (*DropHistory) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DropHistory) GetEndPosition() uint64 {
@@ -552,7 +598,7 @@ type RememberKeys struct {
 
 func (x *RememberKeys) Reset() {
 	*x = RememberKeys{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +610,7 @@ func (x *RememberKeys) String() string {
 func (*RememberKeys) ProtoMessage() {}
 
 func (x *RememberKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[7]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +623,7 @@ func (x *RememberKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RememberKeys.ProtoReflect.Descriptor instead.
 func (*RememberKeys) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RememberKeys) GetFirstPosition() uint64 {
@@ -615,7 +661,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +673,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[8]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +686,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadHistory) GetFirstPosition() uint64 {
@@ -692,7 +738,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +750,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[9]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +763,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryPage) GetSealed() *SealedHistory {
@@ -789,7 +835,7 @@ type QueueRange struct {
 
 func (x *QueueRange) Reset() {
 	*x = QueueRange{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +847,7 @@ func (x *QueueRange) String() string {
 func (*QueueRange) ProtoMessage() {}
 
 func (x *QueueRange) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[10]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +860,7 @@ func (x *QueueRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueRange.ProtoReflect.Descriptor instead.
 func (*QueueRange) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QueueRange) GetShard() uint32 {
@@ -848,7 +894,7 @@ type DeriveSalts struct {
 
 func (x *DeriveSalts) Reset() {
 	*x = DeriveSalts{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +906,7 @@ func (x *DeriveSalts) String() string {
 func (*DeriveSalts) ProtoMessage() {}
 
 func (x *DeriveSalts) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[11]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +919,7 @@ func (x *DeriveSalts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveSalts.ProtoReflect.Descriptor instead.
 func (*DeriveSalts) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeriveSalts) GetOutcomes() []*v1.Outcome {
@@ -900,7 +946,7 @@ type SealedLookup struct {
 
 func (x *SealedLookup) Reset() {
 	*x = SealedLookup{}
-	mi := &file_pomona_state_v1_history_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +958,7 @@ func (x *SealedLookup) String() string {
 func (*SealedLookup) ProtoMessage() {}
 
 func (x *SealedLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_history_proto_msgTypes[12]
+	mi := &file_pomona_state_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +971,7 @@ func (x *SealedLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedLookup.ProtoReflect.Descriptor instead.
 func (*SealedLookup) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_pomona_state_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SealedLookup) GetHistory() *SealedHistory {
@@ -985,6 +1031,8 @@ const file_pomona_state_v1_history_proto_rawDesc = "" +
 	"\x12first_time_unix_ms\x18\x03 \x01(\x03R\x0ffirstTimeUnixMs\x12:\n" +
 	"\x1alatest_charge_time_unix_ms\x18\x04 \x01(\x03R\x16latestChargeTimeUnixMs\"A\n" +
 	"\vSealHistory\x122\n" +
+	"\x04root\x18\x01 \x01(\v2\x1e.pomona.state.v1.HistoryObjectR\x04root\"C\n" +
+	"\rUnsealHistory\x122\n" +
 	"\x04root\x18\x01 \x01(\v2\x1e.pomona.state.v1.HistoryObjectR\x04root\"\xc9\x01\n" +
 	"\vDropHistory\x12!\n" +
 	"\fend_position\x18\x01 \x01(\x04R\vendPosition\x12!\n" +
@@ -1037,7 +1085,7 @@ func file_pomona_state_v1_history_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_history_proto_rawDescData
 }
 
-var file_pomona_state_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_pomona_state_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_pomona_state_v1_history_proto_goTypes = []any{
 	(*HistoryObject)(nil),    // 0: pomona.state.v1.HistoryObject
 	(*HistoryIndex)(nil),     // 1: pomona.state.v1.HistoryIndex
@@ -1045,31 +1093,33 @@ var file_pomona_state_v1_history_proto_goTypes = []any{
 	(*SealedHistory)(nil),    // 3: pomona.state.v1.SealedHistory
 	(*DroppedStudy)(nil),     // 4: pomona.state.v1.DroppedStudy
 	(*SealHistory)(nil),      // 5: pomona.state.v1.SealHistory
-	(*DropHistory)(nil),      // 6: pomona.state.v1.DropHistory
-	(*RememberKeys)(nil),     // 7: pomona.state.v1.RememberKeys
-	(*ReadHistory)(nil),      // 8: pomona.state.v1.ReadHistory
-	(*HistoryPage)(nil),      // 9: pomona.state.v1.HistoryPage
-	(*QueueRange)(nil),       // 10: pomona.state.v1.QueueRange
-	(*DeriveSalts)(nil),      // 11: pomona.state.v1.DeriveSalts
-	(*SealedLookup)(nil),     // 12: pomona.state.v1.SealedLookup
-	(*v1.Outcome)(nil),       // 13: pomona.v1.Outcome
-	(*v1.TransactionID)(nil), // 14: pomona.v1.TransactionID
+	(*UnsealHistory)(nil),    // 6: pomona.state.v1.UnsealHistory
+	(*DropHistory)(nil),      // 7: pomona.state.v1.DropHistory
+	(*RememberKeys)(nil),     // 8: pomona.state.v1.RememberKeys
+	(*ReadHistory)(nil),      // 9: pomona.state.v1.ReadHistory
+	(*HistoryPage)(nil),      // 10: pomona.state.v1.HistoryPage
+	(*QueueRange)(nil),       // 11: pomona.state.v1.QueueRange
+	(*DeriveSalts)(nil),      // 12: pomona.state.v1.DeriveSalts
+	(*SealedLookup)(nil),     // 13: pomona.state.v1.SealedLookup
+	(*v1.Outcome)(nil),       // 14: pomona.v1.Outcome
+	(*v1.TransactionID)(nil), // 15: pomona.v1.TransactionID
 }
 var file_pomona_state_v1_history_proto_depIdxs = []int32{
 	0,  // 0: pomona.state.v1.HistoryIndex.children:type_name -> pomona.state.v1.HistoryObject
 	2,  // 1: pomona.state.v1.HistoryIndex.parts:type_name -> pomona.state.v1.HistoryIndexPart
 	0,  // 2: pomona.state.v1.SealedHistory.roots:type_name -> pomona.state.v1.HistoryObject
 	0,  // 3: pomona.state.v1.SealHistory.root:type_name -> pomona.state.v1.HistoryObject
-	3,  // 4: pomona.state.v1.HistoryPage.sealed:type_name -> pomona.state.v1.SealedHistory
-	10, // 5: pomona.state.v1.HistoryPage.queues:type_name -> pomona.state.v1.QueueRange
-	13, // 6: pomona.state.v1.DeriveSalts.outcomes:type_name -> pomona.v1.Outcome
-	3,  // 7: pomona.state.v1.SealedLookup.history:type_name -> pomona.state.v1.SealedHistory
-	14, // 8: pomona.state.v1.SealedLookup.redacted_id:type_name -> pomona.v1.TransactionID
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	0,  // 4: pomona.state.v1.UnsealHistory.root:type_name -> pomona.state.v1.HistoryObject
+	3,  // 5: pomona.state.v1.HistoryPage.sealed:type_name -> pomona.state.v1.SealedHistory
+	11, // 6: pomona.state.v1.HistoryPage.queues:type_name -> pomona.state.v1.QueueRange
+	14, // 7: pomona.state.v1.DeriveSalts.outcomes:type_name -> pomona.v1.Outcome
+	3,  // 8: pomona.state.v1.SealedLookup.history:type_name -> pomona.state.v1.SealedHistory
+	15, // 9: pomona.state.v1.SealedLookup.redacted_id:type_name -> pomona.v1.TransactionID
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_history_proto_init() }
@@ -1083,7 +1133,7 @@ func file_pomona_state_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_history_proto_rawDesc), len(file_pomona_state_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1204,8 +1204,10 @@ type ListAccessRecords struct {
 	PatientIndex *uint32 `protobuf:"varint,2,opt,name=patient_index,json=patientIndex,proto3,oneof" json:"patient_index,omitempty"`
 	// Unless empty, selects the records that name any of these patients.
 	AnyPatientIndexes []uint32 `protobuf:"varint,50,rep,packed,name=any_patient_indexes,json=anyPatientIndexes,proto3" json:"any_patient_indexes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Omits the dropped records that are in a lost object of the archive.
+	SkipsLost     bool `protobuf:"varint,51,opt,name=skips_lost,json=skipsLost,proto3" json:"skips_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAccessRecords) Reset() {
@@ -1257,6 +1259,13 @@ func (x *ListAccessRecords) GetAnyPatientIndexes() []uint32 {
 		return x.AnyPatientIndexes
 	}
 	return nil
+}
+
+func (x *ListAccessRecords) GetSkipsLost() bool {
+	if x != nil {
+		return x.SkipsLost
+	}
+	return false
 }
 
 // HoldID names a transaction by its decision group and the sequence number
@@ -4613,11 +4622,13 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12/\n" +
 	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x125\n" +
-	"\x06person\x18\x04 \x01(\v2\x1d.pomona.state.v1.ShardPatientR\x06person\"\x97\x01\n" +
+	"\x06person\x18\x04 \x01(\v2\x1d.pomona.state.v1.ShardPatientR\x06person\"\xb6\x01\n" +
 	"\x11ListAccessRecords\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12(\n" +
 	"\rpatient_index\x18\x02 \x01(\rH\x00R\fpatientIndex\x88\x01\x01\x12.\n" +
-	"\x13any_patient_indexes\x182 \x03(\rR\x11anyPatientIndexesB\x10\n" +
+	"\x13any_patient_indexes\x182 \x03(\rR\x11anyPatientIndexes\x12\x1d\n" +
+	"\n" +
+	"skips_lost\x183 \x01(\bR\tskipsLostB\x10\n" +
 	"\x0e_patient_index\"K\n" +
 	"\x06HoldID\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +

@@ -199,6 +199,8 @@ func (group *Group) executeCommand(command *statev1.DecisionCommand) *statev1.De
 		return group.sealHistory(operation.SealHistory.GetRoot())
 	case *statev1.DecisionCommand_DropHistory:
 		return group.dropHistory(operation.DropHistory)
+	case *statev1.DecisionCommand_UnsealHistory:
+		return group.unsealHistory(operation.UnsealHistory.GetRoot())
 	case *statev1.DecisionCommand_RememberKeys:
 		return group.rememberKeys(operation.RememberKeys)
 	default:

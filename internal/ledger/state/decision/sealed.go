@@ -23,7 +23,7 @@ import (
 //	sealed     in the archive, and in the store
 //	unsealed   only in the store
 //
-// The last two are the window. Package history in internal/archive moves the boundaries with the two commands here.
+// The last two are the window. Package history in internal/archive moves the boundaries with the commands here.
 // The group deletes a record only if the command has the hash of a copy that was read back from the archive, and that
 // hash equals its own. So a fault in the segments' encoding stops the deletion, and loses nothing.
 //
@@ -84,6 +84,26 @@ func (group *Group) sealHistory(root *statev1.HistoryObject) *statev1.DecisionRe
 			root.FirstPosition, root.EndPosition, end.EndPosition)
 	}
 	group.sealed.Roots = append(roots[:keptCount], root)
+	group.store.Set([]byte(sealedHistoryKey), statestore.Marshal(group.sealed))
+	return &statev1.DecisionResult{}
+}
+
+// ListStoredRoots returns the last roots, of which no record is dropped.
+func ListStoredRoots(sealed *statev1.SealedHistory) []*statev1.HistoryObject {
+	roots := sealed.GetRoots()
+	for len(roots) > 0 && (roots[0].FirstPosition < sealed.DroppedPosition || roots[0].FirstSequence < sealed.DroppedSequence) {
+		roots = roots[1:]
+	}
+	return roots
+}
+
+func (group *Group) unsealHistory(root *statev1.HistoryObject) *statev1.DecisionResult {
+	stored := ListStoredRoots(group.sealed)
+	index := slices.IndexFunc(stored, func(other *statev1.HistoryObject) bool { return proto.Equal(other, root) })
+	if index < 0 {
+		return reject(apierror.Stale, "the root at position %d has been replaced, or has dropped records", root.GetFirstPosition())
+	}
+	group.sealed.Roots = group.sealed.Roots[:len(group.sealed.Roots)-len(stored)+index]
 	group.store.Set([]byte(sealedHistoryKey), statestore.Marshal(group.sealed))
 	return &statev1.DecisionResult{}
 }

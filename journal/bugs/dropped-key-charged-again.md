@@ -6,5 +6,6 @@
 - **Fix:** From version 5, the command that drops a record stores a 20-byte digest of each key that its time does not refuse, and an opening with such a key is stale. The sealer reads the keys that version 4 dropped from the archive, newest first.
 - **Rejected:** Refusing every key that is no UUIDv7, which breaks the manual's own examples. Searching the archive at each reservation, which would put remote reads on every new key, and fail all of them for one lost segment. A Bloom filter, which would refuse some new keys.
 - **Cost:** One entry of 22 bytes, before the store's overhead, for each such key, for good. Once records are dropped, a new key costs its coordinator one more lookup; the replicas skip it, as they do the search of the history. A program that meant to use one key again after the window is refused.
-- **What failed:** The first fix left version 4's keys unprotected until the sealer reached them, and for good behind a lost segment. A model tester charged one twice right after an upgrade. So until a group has remembered all, the coordinator searches the archive for each key without a time. A lost segment prolongs those searches, and refuses only the keys that its index names.
+- **What failed:** The first fix left version 4's keys unprotected until the sealer reached them, and for good behind a lost segment. A model tester charged one twice right after an upgrade. So until a group has remembered all, the coordinator searches the archive for each key but a fresh UUIDv7. The second fix then refused every new key for good behind a lost index, so the sealer now passes over what every location has lost.
+- **Limit:** A key that version 4 dropped, and whose record is lost at the upgrade, can be charged again. Nothing has that key any more.
 - **Tests:** `TestDroppedKeyOpensNoSecondTransaction`, `TestForgottenKeyIsSearchedInTheArchive`, `TestKeysWithATimeTakeNoSpace`, `TestRetriesAfterTheWindowFindTheCommit`.

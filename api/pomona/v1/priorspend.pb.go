@@ -504,7 +504,8 @@ func (x *CorrectPriorSpendResponse) GetPriorSpend() *PersonPriorSpend {
 // imported at version 1. Exactly one field is set.
 type ConfirmPriorSpendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only this hospital's.
+	// Only this hospital's. That omits each patient with prior spend whom another
+	// hospital has enrolled too, because the value may be either's.
 	Hospital string `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
 	// That of every hospital, and the operator's own.
 	All           bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`

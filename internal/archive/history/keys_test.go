@@ -3,8 +3,10 @@ package history
 import (
 	"context"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -102,6 +104,29 @@ func TestKeyThatIsRememberedAfterItsSearchIsRefused(t *testing.T) {
 	f.checkRetries([]*statev1.OpenTransaction{open})
 }
 
+func TestLostObjectKeepsNoOtherKeyFromBeingRemembered(t *testing.T) {
+	for kind, lostCount := range map[string]int{"segment": 2, "index": 32} {
+		f := newTwins(t, 1, 2, smallWindow)
+		f.enterVersion(clusterversion.Fourth)
+		f.commitKeys(makeKeyWithoutTime)
+		f.commitKeys(makeKeyWithoutTime)
+		testutil.RequireNoError(t, f.runSealer())
+		f.enterVersion(clusterversion.Fifth)
+		for _, location := range f.locations {
+			maps.DeleteFunc(location.objects, func(name string, _ []byte) bool { return strings.Contains(name, "."+kind+".000000000032.") })
+		}
+		f.locations[1].isDown = true
+		if _ = f.runSealer(); decision.CountForgottenRecords(f.getState().Sealed) != uint64(32+lostCount) {
+			t.Errorf("the sealed history is %v, expected a stop at the %s that a failed location may have", f.getState().Sealed, kind)
+		}
+		f.locations[1].isDown = false
+		testutil.RequireNoError(t, f.runSealer())
+		if sealed, count := f.getState().Sealed, f.countRememberedKeys(); decision.CountForgottenRecords(sealed) > 0 || count != int(sealed.DroppedPosition)-lostCount {
+			t.Errorf("the group has %d keys and the sealed history %v, expected all but the %d of the lost %s", count, sealed, lostCount, kind)
+		}
+	}
+}
+
 func TestKeysWithATimeTakeNoSpace(t *testing.T) {
 	t.Parallel()
 	f := newTwins(t, 1, 2, smallWindow).start()
@@ -156,7 +181,12 @@ func CheckForgottenKeys(t *testing.T, newCheck func(QueryFunc) func(context.Cont
 	})
 	unused := f.makeOpening("unused")
 	testutil.RequireNoError(t, checkKey(t.Context(), unused.Id))
-	openings := f.commitKeys(makeKeyWithoutTime)
+	openings := f.commitKeys(func(number int) string {
+		if number == 5 {
+			return makeUUIDv7(f.now.Add(1000*time.Hour), number)
+		}
+		return makeKeyWithoutTime(number)
+	})
 	testutil.RequireNoError(t, f.runSealer())
 	f.enterVersion(clusterversion.Fifth)
 

@@ -232,8 +232,10 @@ func (app *application) newPriorSpendConfirmCommand() *cobra.Command {
 		Use:   "confirm {--hospital NAME | --all}",
 		Short: "Confirm that imports of version 1 need no restatement, for the operator",
 		Long: `Version 1 dropped every value of prior spend after a patient's first enrollment, so its patients are denied until each of their
-hospitals has imported them again with a prior_spend column. Confirm a hospital that has stated nothing else than what the ledger
-has, such as one without any prior spend. A wrong confirmation lets patients overspend. It is recorded in the access log.`,
+hospitals has imported them again with a prior_spend column. Confirm only a hospital that imported no prior spend at version 1.
+A wrong confirmation lets patients overspend. It is recorded in the access log.
+
+--hospital leaves a patient denied who has prior spend and another hospital, because the value may be either's. --all frees those too.`,
 		Example: `  pomona patients prior-spend confirm --hospital north`,
 		Args:    common.RequireArguments(),
 		RunE: app.RunWithSession(func(ctx context.Context, session *common.Session, _ []string) error {
@@ -254,7 +256,7 @@ has, such as one without any prior spend. A wrong confirmation lets patients ove
 			result := struct {
 				ConfirmedCount  int `json:"confirmed_count"`
 				UnrestatedCount int `json:"unrestated_count"`
-			}{before.UnrestatedCountsByHospital[request.Hospital], after.UnrestatedCount}
+			}{before.UnrestatedCountsByHospital[request.Hospital] - after.UnrestatedCountsByHospital[request.Hospital], after.UnrestatedCount}
 			if request.All {
 				result.ConfirmedCount = before.UnrestatedCount
 			}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -16,7 +17,7 @@ func (protocol *Protocol) CheckForgottenKey(ctx context.Context, id *pomonav1.Tr
 	// Version 4 had no added groups.
 	group := sharding.Layout{DecisionGroupCount: protocol.layout.GetFirstGroupCount()}.HashName(id.Key)
 	remembersAll := &protocol.remembersAllKeys[group.GetIndex()]
-	if remembersAll.Load() || decision.HasKeyTime(id.Key) {
+	if remembersAll.Load() || protocol.isKeyCurrent(id.Key) {
 		return nil
 	}
 	state, err := protocol.queryDecisions(ctx, group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ReadHistory{ReadHistory: &statev1.ReadHistory{}}})
@@ -37,4 +38,11 @@ func (protocol *Protocol) CheckForgottenKey(ctx context.Context, id *pomonav1.Tr
 		return err
 	}
 	return apierror.New(apierror.Stale, "%s, before the ledger's window of keys; reserve under a new key", decision.DescribeEnd(result.Outcome))
+}
+
+// isKeyCurrent reports whether key is a UUIDv7 of about this time, which spares frequent callers the search.
+func (protocol *Protocol) isKeyCurrent(key string) bool {
+	const tolerance = time.Minute
+	now := protocol.environment.GetTime()
+	return decision.IsKeyOlder(key, now.Add(tolerance).UnixMilli()) && !decision.IsKeyOlder(key, now.Add(-tolerance).UnixMilli())
 }

@@ -66,7 +66,7 @@ func TestKeptTokenAwaitsItsDuplicatesRestatement(t *testing.T) {
 			if callCount%2 == 0 {
 				testutil.Must(ledger.enrollToken("south", highPolicy, 0, 0))
 			} else {
-				testutil.RequireNoError(t, ledger.ConfirmPriorSpend(t.Context(), &statev1.ConfirmPriorSpend{Hospital: "south"}))
+				testutil.RequireNoError(t, ledger.ConfirmPriorSpend(t.Context(), &statev1.ConfirmPriorSpend{All: true}))
 			}
 			if runMove(); !ledger.moveDuplicates() {
 				t.Error("the migration is unfinished, expected no duplicate to move")

@@ -98,12 +98,32 @@ func (shard *Shard) recordRestatement(command *statev1.Enroll, indexes []patient
 
 func (shard *Shard) confirmPriorSpend(command *statev1.ConfirmPriorSpend) *statev1.ShardResult {
 	for _, row := range shard.unrestated.Select(func(row *hospital) bool { return command.All || row.name == command.Hospital }) {
-		record := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CONFIRMATION, Hospital: row.name}
-		shard.recordAccess(command.Caller, record, row.patients.ToArray()...)
-		shard.unrestated.Delete(row.name)
+		confirmed := row.patients.ToArray()
+		if !command.All {
+			confirmed = shard.omitSharedSpend(row.name, confirmed)
+		}
+		if len(confirmed) > 0 {
+			record := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CONFIRMATION, Hospital: row.name}
+			shard.recordAccess(command.Caller, record, confirmed...)
+			modifyHospital(shard.unrestated, row.name).patients.AndNot(patient.NewSet(confirmed...))
+		}
 	}
 	shard.indexUnrestated()
 	return &statev1.ShardResult{}
+}
+
+// omitSharedSpend removes from indexes the patients with prior spend whom another hospital has enrolled. That hospital's equal
+// value is taken for the repetition of version 1's, which may be hospitalName's, so only both restatements give the total.
+func (shard *Shard) omitSharedSpend(hospitalName string, indexes []patient.Index) []patient.Index {
+	ofOthers := patient.NewSet()
+	for row := range shard.hospitals.IterateUnordered() {
+		if row.name != hospitalName {
+			ofOthers.Or(row.patients)
+		}
+	}
+	return slices.DeleteFunc(indexes, func(index patient.Index) bool {
+		return ofOthers.Contains(index) && (shard.priorSpendUnits[patient.GetSlot(index)] > 0 || shard.itemized.Contains(index))
+	})
 }
 
 // moveUnrestated applies either step of the move from a duplicate to its kept token.

@@ -117,3 +117,21 @@ func TestPatientOfARestoredGapAwaitsNoRestatement(t *testing.T) {
 	shard.raiseVersion(clusterversion.Fifth)
 	shard.expectDenied(0, 1)
 }
+
+// Version 1 stored north's 30, and dropped south's own 30.
+func TestConfirmationOfAHospitalOmitsAValueThatAnotherMayReplace(t *testing.T) {
+	shard := newTestShard(t, 0)
+	shard.mustApply(makeEnroll("north", testPolicy, []int{0, 1}, []uint64{30, 30}))
+	shard.mustApply(makeEnroll("south", testPolicy, []int{0}, []uint64{30}))
+	shard.raiseVersion(clusterversion.Fifth)
+	confirmation := &statev1.ConfirmPriorSpend{Hospital: "north"}
+	for range 2 {
+		shard.mustApply(&statev1.ShardCommand{Operation: &statev1.ShardCommand_ConfirmPriorSpend{ConfirmPriorSpend: confirmation}})
+		shard.importPatients("south", []int{0}, []uint64{30}, "")
+		shard.expectDenied(0)
+	}
+	shard.importPatients("north", []int{0}, []uint64{30}, "")
+	if shard.expectDenied(); shard.priorSpendUnits[0] != 60 {
+		t.Errorf("patient 0 has the prior spend %d, expected 60", shard.priorSpendUnits[0])
+	}
+}

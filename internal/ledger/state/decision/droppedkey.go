@@ -16,12 +16,6 @@ import (
 // Until it has read all, the coordinator searches the archive before an opening.
 const droppedKeyPrefix = 'k'
 
-// HasKeyTime reports whether key is a UUIDv7.
-func HasKeyTime(key string) bool {
-	_, hasTime := parseKeyTime(key)
-	return hasTime
-}
-
 // IsKeyOlder reports whether key has a time, and that is before minTimeUnixMs. Zero stands for no bound.
 func IsKeyOlder(key string, minTimeUnixMs int64) bool {
 	if minTimeUnixMs == 0 {

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"syscall"
 
+	"github.com/google/renameio/v2"
+
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
 
@@ -21,6 +23,9 @@ func (store directoryStore) PutObject(ctx context.Context, name string, data []b
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if info, err := os.Stat(string(store)); err == nil && info.Mode()&sharedMode == sharedMode {
+		return store.putSharedObject(name, data)
+	}
 	if owner := store.findOwner(); owner != nil && owner.Uid != 0 && os.Geteuid() == 0 {
 		return store.putObjectAsOwner(name, data, int(owner.Uid), int(owner.Gid))
 	}
@@ -28,6 +33,45 @@ func (store directoryStore) PutObject(ctx context.Context, name string, data []b
 		return err
 	}
 	return config.WriteSyncedFile(store.getPath(name), data, 0o600)
+}
+
+// sharedMode marks a directory that its owner has opened to a group, whose members may have different user IDs.
+const sharedMode = fs.ModeSetgid | 0o070
+
+// putSharedObject gives the store's group access to the object and its collection, whatever the umask. Both inherit the group.
+func (store directoryStore) putSharedObject(name string, data []byte) error {
+	collectionPath := filepath.Dir(store.getPath(name))
+	if err := os.Mkdir(collectionPath, 0o700); err == nil {
+		if err := config.SyncDirectory(string(store)); err != nil {
+			return err
+		}
+	} else if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// No member of the group may redirect another's writes with a symbolic link.
+	collection, err := os.OpenFile(collectionPath, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	info, err := collection.Stat()
+	if err == nil && info.Mode()&sharedMode != sharedMode {
+		err = collection.Chmod(info.Mode() | sharedMode)
+	}
+	if err := errors.Join(err, collection.Close()); err != nil {
+		return err
+	}
+	// Unlike config.ReplaceFiles, this replaces a link, and needs no right to the previous file's owner.
+	file, err := renameio.NewPendingFile(store.getPath(name), renameio.WithStaticPermissions(0o660), renameio.WithTempDir(collectionPath))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if _, err := file.Write(data); err != nil {
+		return err
+	} else if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return config.SyncDirectory(collectionPath)
 }
 
 // findOwner returns the status of the collection that every archive has, or else every backup repository, or nil.

@@ -29,3 +29,21 @@ func checkRootWritesForOwner(t *testing.T, firstCollection string) {
 		}
 	}
 }
+
+func TestObjectsOfASharedDirectoryAreOpenToItsGroup(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o077))
+	store := directoryStore(t.TempDir())
+	testutil.RequireNoError(t, store.PutObject(t.Context(), "earlier/private", []byte{1}))
+	testutil.RequireNoError(t, os.Chmod(string(store), os.ModeSetgid|0o770))
+	for _, name := range []string{"earlier/shared", "later/shared"} {
+		testutil.RequireNoError(t, store.PutObject(t.Context(), name, []byte{1}))
+	}
+	for name, expected := range map[string]os.FileMode{
+		"earlier": os.ModeDir | os.ModeSetgid | 0o770, "later": os.ModeDir | os.ModeSetgid | 0o770,
+		"earlier/private": 0o600, "earlier/shared": 0o660, "later/shared": 0o660,
+	} {
+		if mode := testutil.Must(os.Stat(store.getPath(name))).Mode(); mode != expected {
+			t.Errorf("%s has mode %v, expected %v", name, mode, expected)
+		}
+	}
+}

@@ -29,7 +29,10 @@ type location struct {
 	// openErr is set instead of Store if this node cannot use the name.
 	openErr       error
 	hasCheckedKey atomic.Bool
-	calls         archive.CallTracker
+	// These are of the latest search for temporary files. Only the maintenance uses them.
+	sweepTime      time.Time
+	temporaryNames []string
+	calls          archive.CallTracker
 
 	// Archiver.mutex guards the fields below.
 	state archive.LocationState

@@ -19,6 +19,8 @@ const (
 	// from causing continuous listings.
 	maintenancePauseFactor = 10
 	maxMaintenancePause    = 10 * time.Second
+	// sweepInterval separates two searches for temporary files, and exceeds the duration of any write.
+	sweepInterval = 15 * time.Minute
 )
 
 // runMaintenance copies to each location the segments of this node that it has missed. The catalog's leader copies every
@@ -80,6 +82,11 @@ func (archiver *Archiver) maintainLocation(ctx context.Context, location *locati
 	// A repair could restore the marker that a removal deletes.
 	if listed := archive.FindLocation(current.Archive, location.Name); listed.GetId() == location.id && listed.Removal == nil {
 		err = errors.Join(archiver.epoch.RepairMarker(ctx, target, location.id), archiver.newProtocol().PublishRecord(ctx, current, listed, target))
+	}
+	if time.Since(location.sweepTime) >= sweepInterval {
+		var sweepErr error
+		location.temporaryNames, sweepErr = archiver.epoch.DeleteTemporaryFiles(ctx, target, archiver.listGroupIDs(), location.temporaryNames)
+		location.sweepTime, err = time.Now(), errors.Join(err, sweepErr)
 	}
 	return errors.Join(err, archiver.epoch.PruneLocation(ctx, target, archiver.listGroupIDs()))
 }

@@ -8,6 +8,14 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
+func joinTokens(numbers ...int) (tokens []byte) {
+	for _, number := range numbers {
+		token := makeToken(number)
+		tokens = append(tokens, token[:]...)
+	}
+	return tokens
+}
+
 func TestUnarchivedEnrollmentBlocksOnlyItsOwnIndex(t *testing.T) {
 	t.Parallel()
 	directory := newMount(t)
@@ -15,13 +23,6 @@ func TestUnarchivedEnrollmentBlocksOnlyItsOwnIndex(t *testing.T) {
 	f.waitUntilLeadersGather()
 	const patientCount = 6
 	f.enrollPatients(0, patientCount)
-	joinTokens := func(numbers ...int) (tokens []byte) {
-		for _, number := range numbers {
-			token := makeToken(number)
-			tokens = append(tokens, token[:]...)
-		}
-		return tokens
-	}
 	// An enrollment takes effect without an answer only if it precedes the detection of the outage, and a node learns
 	// of archived slots in the background. So the first outage may lack one of the two conditions.
 	unarchivedNumber := patientCount
@@ -48,4 +49,19 @@ func TestUnarchivedEnrollmentBlocksOnlyItsOwnIndex(t *testing.T) {
 	if response, err := f.hospital.ResolvePatients(f.newBriefContext(), &pomonav1.ResolvePatientsRequest{Tokens: joinTokens(unarchivedNumber)}); err == nil {
 		t.Errorf("the unarchived index %v was revealed", response.PatientIndexes)
 	}
+
+	t.Run("after a restart", func(t *testing.T) {
+		f.killLedger()
+		for _, node := range f.LedgerNodes {
+			testutil.RequireNoError(t, node.Start())
+		}
+		request := &pomonav1.ResolvePatientsRequest{Tokens: joinTokens(0, 1, 2, 3, 4, 5), OmitsIndexes: true}
+		testutil.WaitUntil(t, "a withdrawal's lookup succeeds", func() bool {
+			_, err := f.hospital.ResolvePatients(f.ctx, request)
+			return err == nil
+		})
+		request.OmitsIndexes = false
+		_, err := f.hospital.ResolvePatients(f.newBriefContext(), request)
+		testutil.ExpectFailure(t, err != nil, "the lookup of archived patients has the error %v", err)
+	})
 }

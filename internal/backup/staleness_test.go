@@ -3,6 +3,7 @@ package backup_test
 import (
 	"encoding/hex"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -85,6 +86,25 @@ func TestNodesAndDisksRevealAReplacedLocation(t *testing.T) {
 	_, err = cluster.prepareRestore()
 	testutil.RequireErrorText(t, err, "archive location "+successor+": data_directory")
 	testutil.Must(cluster.prepareRestore("--repository", successor))
+}
+
+// This test shows an open bug, and is expected to fail: a restore reads a surviving disk's settings, but not its log's end.
+func TestSurvivingDiskRevealsARecentOlderCopy(t *testing.T) {
+	t.Parallel()
+	location, olderCopy := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "copy")
+	cluster, tokens := startFixture(t, singleNodeTopology, location), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	cluster.waitForCompleteArchive()
+	testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop())
+	testutil.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-Rp", location, olderCopy).Run())
+	cluster.startProcesses(cluster.LedgerNodes...)
+	cluster.waitForRecovery()
+	cluster.withdrawConsent(tokens[0])
+	testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop())
+	testutil.RequireNoError(t, os.RemoveAll(location))
+	testutil.RequireNoError(t, os.Rename(olderCopy, location))
+	_, err := cluster.prepareRestore()
+	testutil.ExpectFailure(t, err == nil, "restore prepare has error %v for a copy that lacks a withdrawal", err)
 }
 
 func TestDamagedNewestBackupIsNotPassedOverSilently(t *testing.T) {

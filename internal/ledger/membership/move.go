@@ -26,6 +26,12 @@ func (manager *Manager) runPlanner(ctx context.Context, _ sharding.GroupID, _ ui
 			command = &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_InitializePlacement{InitializePlacement: current}}
 		} else {
 			command = manager.planNextCommand(ctx, current, manager.findOutages(ctx, &known, current.Rebalancing))
+			if command == nil && !current.Rebalancing && !current.IsGrowing && current.ClusterVersion >= clusterversion.Fourth &&
+				known.consumeCompleteSurvey(current) {
+				if plan := placement.PlanZoneRepairs(current); len(plan) > 0 {
+					command = newPlanCommand(current, plan)
+				}
+			}
 		}
 		if command != nil {
 			_, err := manager.proposeChange(ctx, command)

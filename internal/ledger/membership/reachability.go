@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 )
 
@@ -23,6 +24,18 @@ type reachability struct {
 	failureTimes map[uint64]time.Time
 	// surveyTime is when the last survey ended.
 	surveyTime time.Time
+	// hasNewSurvey is set from the end of a survey until consumeCompleteSurvey.
+	hasNewSurvey bool
+}
+
+// consumeCompleteSurvey reports, once for each survey, whether every active node has answered it.
+func (known *reachability) consumeCompleteSurvey(current *statev1.Placement) bool {
+	isComplete := known.hasNewSurvey
+	for nodeID := range known.failureTimes {
+		isComplete = isComplete && placement.FindNode(current.Nodes, nodeID).GetState() != placement.Active
+	}
+	known.hasNewSurvey = false
+	return isComplete
 }
 
 // findOutages surveys the nodes if that is due. The first call only starts the interval. A node's outage lasts
@@ -45,7 +58,7 @@ func (manager *Manager) findOutages(ctx context.Context, known *reachability, is
 				failureTimes[node.Id] = now
 			}
 		}
-		known.failureTimes, known.surveyTime = failureTimes, time.Now()
+		known.failureTimes, known.surveyTime, known.hasNewSurvey = failureTimes, time.Now(), true
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(known.failureTimes)) {
 		switch duration := known.surveyTime.Sub(known.failureTimes[nodeID]); {

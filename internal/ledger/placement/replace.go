@@ -63,3 +63,16 @@ func ListReplacedNodes(current *statev1.Placement, outages Outages) []uint64 {
 			slices.ContainsFunc(current.Groups, func(group *statev1.GroupPlacement) bool { return slices.Contains(ListHosts(group), nodeID) })
 	})
 }
+
+// PlanZoneRepairs is [PlanMoves] for only the groups that a move would spread over more zones. A rebalancing leaves such groups
+// if a node is unreachable when it ends. Every active node must answer, and no group may be moving.
+func PlanZoneRepairs(current *statev1.Placement) []*statev1.GroupPlacement {
+	// The first placement may be the operator's own.
+	if current.NodesVersion == 0 {
+		return nil
+	}
+	planner := newPlanner(current, Outages{})
+	return planner.planReplicas(slices.DeleteFunc(slices.Clone(current.Groups), func(group *statev1.GroupPlacement) bool {
+		return planner.findBestMove(group).gain[1] <= 0
+	}))
+}

@@ -117,3 +117,26 @@ func TestSecondStandbyTakesOverFromOneThatDies(t *testing.T) {
 		}
 	}
 }
+
+// Node 3 is the only one of its zone. Its successor, node 6, is unreachable after its first moves.
+func TestZonesAreRepairedOnceTheNodeOfAnInterruptedReplacementReturns(t *testing.T) {
+	model := newModel(t, 5, 3, 3, sharding.Layout{ShardCount: 16, DecisionGroupCount: 4})
+	successor := model.makeNodes(1)
+	successor[0].Zone = FindNode(model.current.Nodes, 3).Zone
+	if err := model.updateNodes(&statev1.UpdateNodes{AddedNodes: successor, RemovedNodeIds: []uint64{3}}); err != nil {
+		t.Fatal(err)
+	}
+	model.replaceDeadNodes(Outages{}, nil, 1)
+	model.replaceDeadNodes(Outages{UnreachableIDs: []uint64{6}}, nil, 1000)
+	hasSharedZone := func(group *statev1.GroupPlacement) bool { return countLargestZone(model.current, group) > 1 }
+	if model.current.Rebalancing || !slices.ContainsFunc(model.current.Groups, hasSharedZone) {
+		t.Fatalf("placement is %v, expected a finished rebalancing that has lost a zone", model.current)
+	}
+	if err := model.applyPlan(model.current.Version, PlanZoneRepairs(model.current)); err != nil {
+		t.Fatal(err)
+	}
+	model.replaceDeadNodes(Outages{}, nil, 1000)
+	if slices.ContainsFunc(model.current.Groups, hasSharedZone) || len(PlanZoneRepairs(model.current)) > 0 {
+		t.Errorf("placement is %v, expected each group in three zones and no further plan", model.current)
+	}
+}

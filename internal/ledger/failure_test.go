@@ -306,6 +306,29 @@ func TestCallsPassACutLinkThroughAnotherNode(t *testing.T) {
 	f.checkBudget(position, 0, costUnits)
 }
 
+// This test shows an open bug, and is expected to fail: the catalog's leader asks no other node whether one is dead.
+func TestNodeThatOthersReachIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	client := f.NewClient("operator/admin", 1)
+	f.StopNodes(catalogNodeID)
+	server := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(server.Close)
+	settings := f.Configs[catalogNodeID-1].Ledger
+	settings.Nodes[shardNodeID-1].Address, settings.ReplaceAfterS = server.Listener.Addr().String(), 1
+	f.StartNodes(catalogNodeID)
+	isLeaving := func() bool {
+		return slices.ContainsFunc(testutil.Must(client.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups, func(group *pomonav1.GroupStatus) bool {
+			return group.Kind == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD && group.Index == 2 &&
+				!slices.ContainsFunc(group.Replicas, func(replica *pomonav1.ReplicaStatus) bool { return replica.NodeId == shardNodeID && !replica.Leaving })
+		})
+	}
+	for deadline := time.Now().Add(2 * time.Minute); !isLeaving() && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	testutil.ExpectFailure(t, isLeaving(), "the replica of the running node %d is moved", shardNodeID)
+}
+
 func TestFirstStatusAfterACutLinkNamesTheLeader(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, separatedTopology)

@@ -17,6 +17,8 @@ import (
 const (
 	// viewTimeout covers a node's survey of the groups, and then of the aggregators.
 	viewTimeout = 8 * time.Second
+	// maxParallelViewCount bounds the concurrent surveys of one GetStatus.
+	maxParallelViewCount = 8
 	// maxReadinessViewCount bounds the surveys that one call starts while the catalog is down, which isolates every node.
 	maxReadinessViewCount = 5
 )
@@ -54,8 +56,8 @@ func (client *Client) GetReadiness(
 	return first, nil
 }
 
-// GetStatus calls LedgerService.GetStatus. If the answer lacks a node or a leader, it also asks each running node that no
-// answer has reached, which is one for each side of a partition. It returns the best answer, with NodeStatus.CutOff.
+// GetStatus calls LedgerService.GetStatus. If the answer lacks a node or a leader, it also asks the running nodes that no
+// answer has reached. It returns the best answer, with NodeStatus.CutOff.
 func (client *Client) GetStatus(ctx context.Context, request *pomonav1.GetStatusRequest) (*pomonav1.GetStatusResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -70,28 +72,72 @@ func (client *Client) GetStatus(ctx context.Context, request *pomonav1.GetStatus
 	if probeTimer.Stop() {
 		runningNodes <- client.probeNodes(ctx)
 	}
-	views := []*pomonav1.GetStatusResponse{best}
-	for _, other := range <-runningNodes {
-		if isReached(views, func(node *pomonav1.NodeStatus) bool { return node.Address == other.address }) {
-			continue
-		}
-		viewCtx, cancelView := context.WithTimeout(context.WithValue(ctx, attemptKey{}, other), viewTimeout)
-		view, err := getStub().GetStatus(viewCtx, request)
-		if cancelView(); err != nil {
-			continue
-		}
-		if views = append(views, view); compareViews(view, best) < 0 {
-			best = view
-			client.nodes.preferNode(other.address)
-		}
-	}
+	unaskedNodes := <-runningNodes
 	if err := ctx.Err(); err != nil && countLeaderlessGroups(best) > 0 {
 		return nil, wrapContextError(err)
 	}
+	views := []*pomonav1.GetStatusResponse{best}
+	for {
+		unaskedNodes = slices.DeleteFunc(unaskedNodes, func(other *attempt) bool {
+			return isReached(views, func(node *pomonav1.NodeStatus) bool { return node.Address == other.address })
+		})
+		if len(unaskedNodes) == 0 || ctx.Err() != nil {
+			break
+		}
+		batch := unaskedNodes[:min(len(unaskedNodes), maxParallelViewCount)]
+		for index, view := range fetchViews(ctx, batch, request) {
+			if view == nil {
+				continue
+			}
+			if views = append(views, view); compareViews(view, best) < 0 {
+				best = view
+				client.nodes.preferNode(batch[index].address)
+			}
+		}
+		if ctx.Err() == nil {
+			unaskedNodes = unaskedNodes[len(batch):]
+		}
+	}
 	for _, node := range best.Nodes {
-		node.CutOff = !node.Reachable && isReached(views, func(other *pomonav1.NodeStatus) bool { return other.Id == node.Id })
+		// Without its answer, a process at the node's address may also be its replacement.
+		mayRun := slices.ContainsFunc(unaskedNodes, func(other *attempt) bool { return other.address == node.Address })
+		node.CutOff = !node.Reachable && (mayRun || isReached(views, func(other *pomonav1.NodeStatus) bool { return other.Id == node.Id }))
+	}
+	for _, view := range views {
+		mergeDelays(best, view)
 	}
 	return best, nil
+}
+
+// fetchViews returns the status of each node, or nil in its place.
+func fetchViews(ctx context.Context, nodes []*attempt, request *pomonav1.GetStatusRequest) []*pomonav1.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	views := make([]*pomonav1.GetStatusResponse, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() { views[index], _ = getStub().GetStatus(context.WithValue(ctx, attemptKey{}, node), request) })
+	}
+	calls.Wait()
+	return views
+}
+
+// mergeDelays raises the delays of status to those of view. Only a node that reaches a leader directly knows its group's.
+func mergeDelays(status, view *pomonav1.GetStatusResponse) {
+	for index, group := range status.Groups[:min(len(status.Groups), len(view.Groups))] {
+		other := view.Groups[index]
+		if other.CommitDelayMs <= group.CommitDelayMs || other.Kind != group.Kind || other.Index != group.Index {
+			continue
+		}
+		group.CommitDelayMs = other.CommitDelayMs
+		for _, replica := range group.Replicas {
+			for _, otherReplica := range other.Replicas {
+				if otherReplica.NodeId == replica.NodeId {
+					replica.WriteDelayMs = max(replica.WriteDelayMs, otherReplica.WriteDelayMs)
+				}
+			}
+		}
+	}
 }
 
 // makeAttempts returns an attempt for each known node.

@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -12,14 +13,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // partitionedNodes is an in-memory transport to the nodes "a" to "e", which hold one group. Each string has the nodes of one
-// side of a partition. The other nodes are silent.
+// side of a partition, or that its first node reaches. The other nodes are silent. Only "e" knows of a stalled commit.
 type partitionedNodes []string
 
-const partitionedAddresses = "abcde"
+const (
+	partitionedAddresses = "abcde"
+	leaderSearchDuration = 2500 * time.Millisecond
+)
 
 func (sides partitionedNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	index := slices.IndexFunc(sides, func(side string) bool { return strings.Contains(side, request.URL.Host) })
@@ -31,6 +36,12 @@ func (sides partitionedNodes) RoundTrip(request *http.Request) (*http.Response, 
 	switch {
 	case strings.HasSuffix(request.URL.Path, "/GetStatus"):
 		status := &pomonav1.GetStatusResponse{Ready: hasQuorum, Groups: []*pomonav1.GroupStatus{{}}}
+		if !hasQuorum && transport.Sleep(request.Context(), leaderSearchDuration) != nil {
+			return nil, request.Context().Err()
+		}
+		if request.URL.Host == "e" {
+			status.Groups[0].CommitDelayMs = 9000
+		}
 		for position, address := range strings.Split(partitionedAddresses, "") {
 			node := &pomonav1.NodeStatus{Id: uint64(position + 1), Address: address, Reachable: strings.Contains(sides[index], address)}
 			if status.Nodes = append(status.Nodes, node); hasQuorum && node.Reachable {
@@ -54,6 +65,8 @@ func (sides partitionedNodes) newClient() *Client {
 }
 
 func TestStatusAndReadinessComeFromTheSideWithAQuorum(t *testing.T) {
+	// Silent nodes cost one probe, and all other views one search.
+	maxDuration := largeCall.silenceTimeout + probeTimeout + leaderSearchDuration
 	for name, testCase := range map[string]struct {
 		sides          partitionedNodes
 		expectsReady   bool
@@ -62,6 +75,7 @@ func TestStatusAndReadinessComeFromTheSideWithAQuorum(t *testing.T) {
 		"asked in the minority":  {partitionedNodes{"ab", "cde"}, true, "ab"},
 		"asked in the majority":  {partitionedNodes{"abc", "de"}, true, "de"},
 		"no side has a majority": {partitionedNodes{"a", "bc", "d"}, false, "ad"},
+		"no link works":          {partitionedNodes{"a", "b", "c", "d", "e"}, false, "bcde"},
 		"the majority is down":   {partitionedNodes{"ab"}, false, ""},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -72,9 +86,9 @@ func TestStatusAndReadinessComeFromTheSideWithAQuorum(t *testing.T) {
 					cutOff += node.Address
 				}
 			}
-			if duration := time.Since(startTime); status.Ready != testCase.expectsReady || cutOff != testCase.expectedCutOff || duration > probeTimeout {
+			if duration := time.Since(startTime); status.Ready != testCase.expectsReady || cutOff != testCase.expectedCutOff || duration > maxDuration {
 				t.Errorf("%s: status is %v after %v, expected ready %t and the nodes %q to be cut off within %v",
-					name, status, duration, testCase.expectsReady, testCase.expectedCutOff, probeTimeout)
+					name, status, duration, testCase.expectsReady, testCase.expectedCutOff, maxDuration)
 			}
 			problems := testutil.Must(testCase.sides.newClient().GetReadiness(t.Context(), &pomonav1.GetReadinessRequest{})).Problems
 			if (len(problems) == 0) != testCase.expectsReady {
@@ -82,4 +96,24 @@ func TestStatusAndReadinessComeFromTheSideWithAQuorum(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStatusHasTheDelaysThatOnlyAnotherNodeKnows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		status := testutil.Must(partitionedNodes{"abcd", "ebcd"}.newClient().GetStatus(t.Context(), &pomonav1.GetStatusRequest{}))
+		if !status.Nodes[4].CutOff || status.Groups[0].CommitDelayMs != 9000 {
+			t.Errorf("status is %v, expected the first node's, with the commit delay of the last", status)
+		}
+	})
+}
+
+func TestStatusAtItsDeadlineCountsTheUnaskedNodesAsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), leaderSearchDuration+time.Second)
+		defer cancel()
+		status := testutil.Must(partitionedNodes{"a", "b"}.newClient().GetStatus(ctx, &pomonav1.GetStatusRequest{}))
+		if !status.Nodes[1].CutOff || status.Nodes[2].CutOff {
+			t.Errorf("status is %v, expected node 2 to be cut off and node 3 to be down", status)
+		}
+	})
 }

@@ -38,7 +38,7 @@ func (report *Report) addOutages() {
 		} else if slices.ContainsFunc(group.Replicas, isCutOff) {
 			isPartitioned = true
 		} else {
-			blockingIDs = append(blockingIDs, slices.DeleteFunc(downIDs, func(nodeID uint64) bool { return !group.isBlockedBy(nodeID) })...)
+			blockingIDs = append(blockingIDs, group.listBlockingNodes(downIDs)...)
 		}
 	}
 	for _, node := range report.Nodes {
@@ -121,12 +121,18 @@ func (group *Group) keepsMajority(isLost func(Replica) bool) bool {
 	return placement.KeepsMajority(placed, func(nodeID uint64) bool { return slices.Contains(lostIDs, nodeID) })
 }
 
-// isBlockedBy reports whether a replica awaits the unreachable node, or needs it to readmit an absent voter.
-func (group *Group) isBlockedBy(nodeID uint64) bool {
-	return slices.ContainsFunc(group.Replicas, func(replica Replica) bool {
-		isUncounted := func(other Replica) bool {
-			return !other.IsReachable || slices.Contains(replica.AbsentNodeIDs, other.NodeID)
+// listBlockingNodes returns those of downIDs that the group waits for, or would after their excuse.
+func (group *Group) listBlockingNodes(downIDs []uint64) (nodeIDs []uint64) {
+	isRecovering := slices.ContainsFunc(group.Replicas, func(replica Replica) bool { return len(replica.AwaitedNodeIDs) > 0 })
+	for _, replica := range group.Replicas {
+		isAbsent := func(nodeID uint64) bool { return slices.Contains(replica.AbsentNodeIDs, nodeID) }
+		// The group then needs an absent voter. An excuse makes all of those count, so a recovery awaits them too.
+		lacksPresentMajority := !group.keepsMajority(func(other Replica) bool { return !other.IsReachable || isAbsent(other.NodeID) })
+		for _, nodeID := range downIDs {
+			if slices.Contains(replica.AwaitedNodeIDs, nodeID) || lacksPresentMajority && (isRecovering || !isAbsent(nodeID)) {
+				nodeIDs = append(nodeIDs, nodeID)
+			}
 		}
-		return slices.Contains(replica.AwaitedNodeIDs, nodeID) || !slices.Contains(replica.AbsentNodeIDs, nodeID) && !group.keepsMajority(isUncounted)
-	})
+	}
+	return nodeIDs
 }

@@ -48,6 +48,13 @@ func TestAdviceForAGroupWithoutALeader(t *testing.T) {
 		"an absent node needs the one that is down": {replicaStatuses{
 			{NodeId: 1, Reachable: true, AbsentNodeIds: []uint64{2}}, {NodeId: 2, Reachable: true}, {NodeId: 3},
 		}, nil, "run 'pomona node excuse 3 --fenced'"},
+		"one of two absent nodes has restarted": {replicaStatuses{
+			{NodeId: 1, Reachable: true, AbsentNodeIds: []uint64{4, 5}},
+			{NodeId: 2, Reachable: true},
+			{NodeId: 3},
+			{NodeId: 4, Reachable: true, Recovering: true, AwaitedNodeIds: []uint64{3}},
+			{NodeId: 5},
+		}, nil, "run 'pomona node excuse 3 5 --fenced'"},
 		"three present voters are electing": {replicaStatuses{
 			{NodeId: 1, Reachable: true, AbsentNodeIds: []uint64{5}}, {NodeId: 2, Reachable: true}, {NodeId: 3, Reachable: true}, {NodeId: 4}, {NodeId: 5},
 		}, nil, "catalog has no leader"},

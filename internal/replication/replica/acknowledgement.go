@@ -14,6 +14,9 @@ import (
 type awaitedEntry struct {
 	index     uint64
 	startTick int64
+	// previousTickCount is how long the previous one took. A voter that falls ever further behind would otherwise have
+	// no delay just after each of them.
+	previousTickCount int64
 }
 
 func (replica *Replica) tickAcknowledgements() {
@@ -21,18 +24,22 @@ func (replica *Replica) tickAcknowledgements() {
 		return
 	}
 	replica.node.WithProgress(func(nodeID uint64, progressType raft.ProgressType, progress tracker.Progress) {
-		isActive := nodeID == replica.nodeID || replica.isActive(nodeID)
-		if progressType == raft.ProgressTypeLearner || isActive && progress.Match >= replica.awaitedEntries[nodeID].index {
-			replica.awaitedEntries[nodeID] = awaitedEntry{replica.log.getLast().Index, replica.tickCount}
+		awaited, isActive := replica.awaitedEntries[nodeID], nodeID == replica.nodeID || replica.isActive(nodeID)
+		if progressType == raft.ProgressTypeLearner || isActive && progress.Match >= awaited.index {
+			replica.awaitedEntries[nodeID] = awaitedEntry{replica.log.getLast().Index, replica.tickCount, replica.countAwaitedTicks(awaited)}
 		}
 	})
+}
+
+func (replica *Replica) countAwaitedTicks(awaited awaitedEntry) int64 {
+	return replica.tickCount - max(awaited.startTick, replica.handover.termStartTick)
 }
 
 func (replica *Replica) measureAcknowledgementDelays() map[uint64]time.Duration {
 	delays := map[uint64]time.Duration{}
 	for _, nodeID := range replica.getAppliedMembership().Voters {
-		startTick := max(replica.awaitedEntries[nodeID].startTick, replica.handover.termStartTick)
-		delays[nodeID] = time.Duration(replica.tickCount-startTick) * TickInterval
+		awaited := replica.awaitedEntries[nodeID]
+		delays[nodeID] = time.Duration(max(replica.countAwaitedTicks(awaited), awaited.previousTickCount)) * TickInterval
 	}
 	return delays
 }

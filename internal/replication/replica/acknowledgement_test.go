@@ -25,3 +25,20 @@ func TestLeaderTimesStalledAndSilentVoters(t *testing.T) {
 		t.Errorf("delays are %v, expected under 1s for node 2 after its acknowledgement", delays)
 	}
 }
+
+// Node 2 acknowledges each entry only after 5 s, by when the log has grown.
+func TestLaggingVoterHasADelayJustAfterItsAcknowledgement(t *testing.T) {
+	group := newScriptedGroup(t)
+	group.electReplica()
+	keepUp := func() {
+		group.deliver(2, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(uint64(2))})
+		group.Propose(nil, func(Outcome) {})
+		group.acknowledgeLog(3)
+	}
+	group.runTicks(5*ticksPerSecond, keepUp)
+	group.acknowledgeLog(2)
+	group.runTicks(ticksPerSecond, keepUp)
+	if delays := group.GetStatus().AcknowledgementDelays; delays[2] < 4*time.Second || delays[3] > time.Second {
+		t.Errorf("delays are %v, expected at least 4s for node 2 and at most 1s for node 3", delays)
+	}
+}

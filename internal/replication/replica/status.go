@@ -42,7 +42,7 @@ type Status struct {
 	GroupID          uint32
 	Role             Role
 	Voters, Learners []uint64
-	// Absent are the absent voters of the applied membership. Uncounted are the voters that a running replica counts in no
+	// Absent are the absent voters of the applied membership. Uncounted are the voters that the replica counts in no
 	// quorum, which an unfinished change can add to those, and an excuse can remove.
 	Absent, Uncounted []uint64
 	// FirstIndex and LastIndex bound the retained log.
@@ -128,6 +128,9 @@ func (replica *Replica) GetStatus() Status {
 		if replica.node != nil && replica.isAbsent(nodeID) {
 			status.Uncounted = append(status.Uncounted, nodeID)
 		}
+	}
+	if recovery := replica.recovery; recovery != nil {
+		status.Uncounted = slices.Clone(replica.listAbsentVoters(recovery.committed, recovery.committed))
 	}
 	if replica.isLeader() {
 		status.AcknowledgementDelays = replica.measureAcknowledgementDelays()

@@ -20,7 +20,11 @@ type AccessLedger interface {
 	ListAccessRecords(context.Context, *pomonav1.ListAccessRecordsRequest) (*pomonav1.ListAccessRecordsResponse, error)
 }
 
-// accessReader holds the unvisited records of one page of a group's access log.
+// maxDisorderMs bounds how much older a decision group's record is than an earlier one. They are in order of sequence number,
+// and each node draws those from a grant that lasts 10 s.
+const maxDisorderMs = 15_000
+
+// accessReader holds the unvisited records that were read of a group's access log, in order of time.
 type accessReader struct {
 	group      sharding.GroupID
 	records    []*pomonav1.AccessRecord
@@ -30,7 +34,7 @@ type accessReader struct {
 }
 
 // FetchAccessLog visits the access records of all groups, merged by time, with one
-// page of each group in memory. A nonempty token selects one patient's records. It
+// page of each shard in memory, and about 30 s of each decision group. A nonempty token selects one patient's records. It
 // stops within one page of each group's end at the start, however fast the log grows.
 func FetchAccessLog(
 	ctx context.Context, ledger AccessLedger, token []byte, visit func(*pomonav1.AccessRecord) error,
@@ -71,9 +75,19 @@ func FetchAccessLog(
 	}
 }
 
-// fetchRecords reads pages until the reader has a record or its log ends.
+// coversDisorder reports whether the reader has a record, and for a decision group one that is factor times maxDisorderMs later.
+func (reader *accessReader) coversDisorder(factor int64) bool {
+	return len(reader.records) > 0 && (reader.group.GetKind() != pomonav1.GroupKind_GROUP_KIND_DECISION ||
+		reader.records[len(reader.records)-1].TimeUnixMs-reader.records[0].TimeUnixMs >= factor*maxDisorderMs)
+}
+
+// fetchRecords reads pages until no later one can have an older record than the reader's first, or its log ends.
 func (reader *accessReader) fetchRecords(ctx context.Context, ledger AccessLedger, token []byte) error {
-	for len(reader.records) == 0 && !reader.isLastPage {
+	if reader.isLastPage || reader.coversDisorder(1) {
+		return nil
+	}
+	// Reading twice as far as needed lets many records share one sort.
+	for !reader.coversDisorder(2) && !reader.isLastPage {
 		page, err := ledger.ListAccessRecords(ctx, &pomonav1.ListAccessRecordsRequest{
 			GroupKind:    reader.group.GetKind(),
 			GroupIndex:   reader.group.GetIndex(),
@@ -86,10 +100,13 @@ func (reader *accessReader) fetchRecords(ctx context.Context, ledger AccessLedge
 		if reader.cursor == nil {
 			reader.endCursor = page.EndCursor
 		}
-		reader.records, reader.cursor = page.Records, page.NextCursor
+		reader.records, reader.cursor = append(reader.records, page.Records...), page.NextCursor
 		reader.isLastPage = len(reader.cursor) == 0 ||
 			len(reader.endCursor) > 0 && bytes.Compare(reader.cursor, reader.endCursor) >= 0
 	}
+	slices.SortStableFunc(reader.records, func(first, second *pomonav1.AccessRecord) int {
+		return cmp.Compare(first.TimeUnixMs, second.TimeUnixMs)
+	})
 	return nil
 }
 

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -60,5 +61,36 @@ func TestAccessLogIncludesGroupsThatTheNodeLacks(t *testing.T) {
 	countRecord := func(*pomonav1.AccessRecord) error { recordCount++; return nil }
 	if err := FetchAccessLog(t.Context(), staleLedger{}, nil, countRecord); err != nil || recordCount != 4 {
 		t.Errorf("visited %d records with error %v, expected 4 and nil", recordCount, err)
+	}
+}
+
+// disorderedLedger has one decision group, whose two nodes each draw 5 s of sequence numbers at a time. A page has one record.
+type disorderedLedger struct{}
+
+func (disorderedLedger) GetLayout(context.Context, *pomonav1.GetLayoutRequest) (*pomonav1.GetLayoutResponse, error) {
+	return &pomonav1.GetLayoutResponse{}, nil
+}
+
+func (disorderedLedger) ListAuditRecords(context.Context, *pomonav1.ListAuditRecordsRequest) (*pomonav1.ListAuditRecordsResponse, error) {
+	return &pomonav1.ListAuditRecordsResponse{Head: &pomonav1.AuditHead{DecisionGroupCount: 1}}, nil
+}
+
+func (disorderedLedger) ListAccessRecords(_ context.Context, request *pomonav1.ListAccessRecordsRequest) (*pomonav1.ListAccessRecordsResponse, error) {
+	sequence := int64(len(request.Cursor))
+	page := &pomonav1.ListAccessRecordsResponse{Records: []*pomonav1.AccessRecord{{TimeUnixMs: sequence/10*5000 + sequence%5*1000 + sequence/5%2}}}
+	if sequence < 199 {
+		page.NextCursor = make([]byte, sequence+1)
+	}
+	return page, nil
+}
+
+func TestAccessLogIsInOrderOfTime(t *testing.T) {
+	var times []int64
+	err := FetchAccessLog(t.Context(), disorderedLedger{}, nil, func(record *pomonav1.AccessRecord) error {
+		times = append(times, record.TimeUnixMs)
+		return nil
+	})
+	if err != nil || len(times) != 200 || !slices.IsSorted(times) {
+		t.Errorf("the times are %v and the error %v, expected 200 in ascending order", times, err)
 	}
 }

@@ -72,7 +72,10 @@ func TestFrozenRestoreEqualsThatOfThirdVersion(t *testing.T) {
 			lines := []string{fmt.Sprintf("%s\n", testutil.Must(json.Marshal(report)))}
 			for _, group := range index.Groups {
 				source.OpenKeySpace(t.Context(), group).Scan(nil, nil, func(key, value []byte) bool {
-					lines = append(lines, describePair(t, sharding.GroupID(group.GroupId), key, value, index.Id, index.StartTimeUnixMs))
+					// This is the one pair that version 3 lacked. [fixture.checkNobodyIsUnrestated] tests its effect.
+					if string(key) != "#restored" {
+						lines = append(lines, describePair(t, sharding.GroupID(group.GroupId), key, value, index.Id, index.StartTimeUnixMs))
+					}
 					return true
 				})
 			}

@@ -287,3 +287,17 @@ func TestPauseNamesTheGrantIfTheCeilingHasRoom(t *testing.T) {
 	testutil.Must(f.researcher.SetStudyState(f.ctx, &pomonav1.SetStudyStateRequest{Study: "study", State: pomonav1.StudyState_STUDY_STATE_RUNNING}))
 	f.openAttempt("study", 4)
 }
+
+func TestWithdrawnPatientsWhomAgentsReportAreNotDenied(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, projectTopology)
+	request := newStudyRequest("study", 4)
+	request.MaxDeniedFraction = 1
+	defer f.startStudy(request)()
+	testutil.Must(f.hospital.WithdrawPatients(f.ctx, &pomonav1.WithdrawPatientsRequest{Tokens: patient.JoinTokens(f.tokens[:60])}))
+	testutil.Must(f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{
+		Attempt: f.openAttempt("study", 1), PatientSet: encodeIndexes(f.indexes[60:]...), ExhaustedPatientSet: encodeIndexes(f.indexes[:60]...),
+	}))
+	percent := f.getStudy("study").DeniedPercent
+	testutil.ExpectFailure(t, percent > 5, "denied_percent is %d, expected 5", percent)
+}

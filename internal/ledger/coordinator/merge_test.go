@@ -328,3 +328,31 @@ func TestMergeOverALostLogFinishesOnceItIsAssumedUnsampled(t *testing.T) {
 	testutil.Must(ledger.finishMerge(merge))
 	ledger.expectCommitted(0, 5+3+2*3)
 }
+
+func TestSpendThatWasMovedBeforeAMergeIsListed(t *testing.T) {
+	for hospital, isListed := range map[string]bool{"north": true, "south": false} {
+		ledger := newMemoryLedger(t, clusterversion.Current)
+		testutil.Must(ledger.enrollToken("north", highPolicy, 1, 4))
+		testutil.Must(ledger.enrollToken(hospital, highPolicy, 0, 4))
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+		if person := ledger.getPriorSpend(0); slices.ContainsFunc(person.Entries, (*pomonav1.PriorSpendEntry).GetMayRepeat) != isListed {
+			t.Errorf("the person is {%v}, expected may_repeat to be %t", person, isListed)
+		}
+		testutil.RequireNoError(t, ledger.correctEntry(1, "hospital:north:", 4))
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+		if person := ledger.getPriorSpend(0); slices.ContainsFunc(person.Entries, (*pomonav1.PriorSpendEntry).GetMayRepeat) {
+			t.Errorf("the person is {%v} after a correction and a repeated merge, expected no may_repeat", person)
+		}
+	}
+}
+
+func TestCorrectionIsInItsDuplicatesAccessLog(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Current, 1)
+	testutil.Must(ledger.enrollToken("north", highPolicy, 1, 4))
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	testutil.Must(ledger.CorrectPriorSpend(t.Context(), &statev1.CorrectPriorSpend{
+		Patient: &statev1.ShardPatient{TokenDigest: makeTokenDigest(1)}, EntryId: ledger.getPriorSpend(1).Entries[0].Id, Caller: &statev1.Caller{Actor: "operator"},
+	}))
+	recordCount := ledger.countAccessRecords(pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CORRECTION, 1)
+	testutil.ExpectFailure(t, recordCount == 0, "the duplicate has %d records of the correction, expected 1", recordCount)
+}

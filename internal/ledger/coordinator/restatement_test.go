@@ -75,3 +75,14 @@ func TestKeptTokenAwaitsItsDuplicatesRestatement(t *testing.T) {
 		}
 	}
 }
+
+func TestRestatementOfADuplicateFreesItsKeptToken(t *testing.T) {
+	ledger := newEnrolledLedger(t, clusterversion.Fourth, 1)
+	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 0))
+	ledger.enterFifthVersion()
+	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+	testutil.Must(ledger.enrollToken("north", highPolicy, 0, 0))
+	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 5))
+	hospitals := ledger.getPriorSpend(0).UnrestatedHospitals
+	testutil.ExpectFailure(t, len(hospitals) > 0, "the person awaits %v, expected nobody", hospitals)
+}

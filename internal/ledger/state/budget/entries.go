@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
@@ -133,6 +134,18 @@ func absorbEntries(set *statev1.SpendEntrySet, duplicates []*statev1.SpendEntryS
 		set.TokenCount += max(1, duplicate.TokenCount)
 	}
 	deleteMatchedValues(set)
+}
+
+// markMovedEntries follows [absorbEntries]. A hospital that has stated values for the kept token and for a duplicate may have
+// moved one spend before the merge, just as it may afterwards.
+func markMovedEntries(set *statev1.SpendEntrySet, keptIndex patient.Index) {
+	for _, entry := range set.Entries {
+		if entry.Origin == originHospital && entry.PatientIndex == keptIndex {
+			entry.MayRepeat = entry.MayRepeat || slices.ContainsFunc(set.Entries, func(other *statev1.SpendEntry) bool {
+				return other != entry && other.Origin == originHospital && other.Hospital == entry.Hospital && len(other.Values) > 0
+			})
+		}
+	}
 }
 
 // sumEntries returns the total of set. If isUnbounded is set, it is a lower bound.

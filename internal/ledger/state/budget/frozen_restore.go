@@ -195,6 +195,7 @@ func (shard *Shard) CoverGap(gap Gap) error {
 	if err != nil {
 		return err
 	}
+	shard.recordRestoredPatients(gap.LostPatients)
 	record := proto.CloneOf(gap.Record)
 	record.FirstRetiredSlot = uint32(shard.CountSlots())
 	history := &statev1.GapHistoryRecord{Gaps: append(append(shard.readGaps(), retired...), record)}

@@ -129,7 +129,10 @@ func (shard *Shard) updateMerge(command *statev1.UpdateMerge) *statev1.ShardResu
 	}
 	shard.addDuplicatePolicies(index, command.DuplicatePolicyIds)
 	if record.SpendEntries != nil {
-		joinMerge(record, command)
+		absorbedCount := record.SpendEntries.TokenCount
+		if joinMerge(record, command); record.SpendEntries.TokenCount > absorbedCount && shard.hasFifthVersion() {
+			markMovedEntries(record.SpendEntries, index)
+		}
 	} else {
 		record.Merge = joinMergeStates(record.Merge, command.State)
 	}

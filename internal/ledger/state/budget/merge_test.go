@@ -9,6 +9,9 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/patient"
 )
 
 func makeMergeUpdate(number int, state *statev1.MergeState) *statev1.ShardCommand {
@@ -164,5 +167,19 @@ func TestEnrollmentOfAllHospitalsHasEverySlotAfterAMerge(t *testing.T) {
 	shard.mustApply(makeMergeUpdate(1, &statev1.MergeState{TokenCount: 2, KeptDigest: makeDigests([]int{0})}))
 	if slotCount := shard.getEnrollment(&pomonav1.GetEnrollmentRequest{}).EnrolledPatients.PatientCount; slotCount != 3 {
 		t.Errorf("the enrollment has %d slots, expected 3", slotCount)
+	}
+}
+
+func TestKeptTokenKeepsItsDuplicatesFloor(t *testing.T) {
+	for version, expectedUnits := range map[uint32]uint64{clusterversion.Fourth: 40, clusterversion.Fifth: 70} {
+		shard := newTestShard(t, 2)
+		versioned.WriteVersion(shard.store, version)
+		shard.addDuplicatePolicies(patient.MakeIndex(testShardID, 0), []uint32{0})
+		for sequence := range uint64(2) {
+			command := makeReserve(sequence, 30, makeSet(0, 1))
+			command.GetReserve().CostUnits[0], command.GetReserve().FloorUnits = 30, []uint64{50}
+			shard.mustApply(command)
+		}
+		shard.expectRemaining(expectedUnits, 40)
 	}
 }

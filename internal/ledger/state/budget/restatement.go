@@ -2,7 +2,6 @@ package budget
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -23,7 +22,27 @@ import (
 // ones without a record, which the shard lists once, when it enters version 5. The empty name is the operator.
 //
 //	"w" hospital name   HospitalRecord, with the patients whose enrollment is unrestated. No row is empty.
-const unrestatedPrefix = 'w'
+//	"#restored"         the patients whom this release's restores of versions 2 and 3 have enrolled, which have no record either
+const (
+	unrestatedPrefix    = 'w'
+	restoredPatientsKey = "#restored"
+)
+
+// readRestoredPatients lacks those of an earlier release's restore. They look like the operator's of version 1, and are denied.
+func (shard *Shard) readRestoredPatients() *patient.Set {
+	encoded, _ := shard.store.Get([]byte(restoredPatientsKey))
+	return patient.OpenPackedSet(encoded).Unpack()
+}
+
+func (shard *Shard) recordRestoredPatients(lostPatients []LostPatient) {
+	restored := shard.readRestoredPatients()
+	for _, lost := range lostPatients {
+		restored.Add(patient.MakeIndex(shard.id, lost.Slot))
+	}
+	if len(lostPatients) > 0 {
+		shard.store.Set([]byte(restoredPatientsKey), patient.EncodeSet(restored))
+	}
+}
 
 // EnterVersion implements [versioned.Upgrader].
 func (shard *Shard) EnterVersion(previous, version uint32) {
@@ -53,16 +72,7 @@ func (shard *Shard) findUnrestatedEnrollments() {
 		}
 		return true
 	})
-	if len(shard.readGaps()) > 0 {
-		// A restore of version 2 or 3 has enrolled its gap's patients with neither a hospital nor a record. Version 1's precede them.
-		var endIndex uint64
-		for row := range shard.unrestated.IterateUnordered() {
-			if row.name != "" && !row.patients.IsEmpty() {
-				endIndex = max(endIndex, uint64(row.patients.Maximum()))
-			}
-		}
-		ofOperator.RemoveRange(endIndex, math.MaxUint32+1)
-	}
+	ofOperator.AndNot(shard.readRestoredPatients())
 	shard.indexUnrestated()
 }
 

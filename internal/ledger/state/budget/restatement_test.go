@@ -108,12 +108,13 @@ func TestUnrestatedPatientsCountAsExhausted(t *testing.T) {
 }
 
 func TestPatientOfARestoredGapAwaitsNoRestatement(t *testing.T) {
-	// Patient 0 is the operator's and patient 1 north's, at version 1. A restore of version 3 enrolls patient 2.
-	shard := newTestShard(t, 0)
-	shard.mustApply(makeEnroll("", testPolicy, []int{0}, nil))
-	shard.mustApply(makeEnroll("north", testPolicy, []int{1}, nil))
-	shard.mustApply(makeEnroll("", testPolicy, []int{2}, nil))
-	shard.store.Set([]byte(gapHistoryKey), statestore.Marshal(&statev1.GapHistoryRecord{Gaps: []*statev1.GapRecord{{FirstRetiredSlot: 3}}}))
+	// Patient 0 is north's and patient 1 the operator's, at version 1. A restore of a backup of version 3 enrolls patient 2.
+	shard := newTestShard(t, 1)
+	shard.mustApply(makeEnroll("", testPolicy, []int{1}, nil))
+	testutil.RequireNoError(t, shard.CoverGap(Gap{
+		FirstPolicy: &pomonav1.Policy{}, Record: &statev1.GapRecord{}, EndSlot: 3,
+		LostPatients: []LostPatient{{Digest: patient.Digest(makeDigests([]int{2})), Slot: 2, Policy: testPolicy}},
+	}))
 	shard.raiseVersion(clusterversion.Fifth)
 	shard.expectDenied(0, 1)
 }

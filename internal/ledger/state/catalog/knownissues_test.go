@@ -1,0 +1,47 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+func TestPoolIgnoresAClockThatJumpsAhead(t *testing.T) {
+	catalog := newPacedCatalog(t)
+	versioned.WriteVersion(catalog.store, clusterversion.Current)
+	catalog.applyAt(msPerYear, &statev1.ProjectCommand{})
+	catalog.applyAt(1000, &statev1.ProjectCommand{})
+	units := catalog.describePools(1000)[0].AvailableUnits
+	testutil.ExpectFailure(t, units >= msPerYear, "the pool has %d units after a second, expected far less than a year's", units)
+}
+
+func TestCreationOfAPolicyIsAudited(t *testing.T) {
+	store := statestore.MemoryStore{}
+	versioned.WriteVersion(store, clusterversion.Current)
+	catalog := openCatalog(t, store)
+	testutil.RequireNoError(t, apierror.FromDetail(decodeResult(t, catalog.Apply(encodeCreation("standard", 1e-6, 100))).Error))
+	changes := catalog.getGrantWork(&statev1.GetGrantWork{}).Changes
+	testutil.ExpectFailure(t, len(changes) == 0, "the audit log gets the changes %v, expected the creation", changes)
+}
+
+func TestListOfProjectsFitsAMessageAtTheLimits(t *testing.T) {
+	const maxMessageBytes, maxOwnerCount, maxNameLength = 64 << 20, 100, 63
+	catalog, owners := newPacedCatalog(t), slices.Repeat([]string{"researcher/" + strings.Repeat("a", maxNameLength)}, maxOwnerCount)
+	for number := range MaxProjectCount {
+		name := fmt.Sprint("project-", number)
+		catalog.projects.Set(name, &statev1.ProjectRecord{Project: &pomonav1.Project{Name: name, Owners: owners}})
+	}
+	sizeBytes := proto.Size(catalog.listProjects(0))
+	testutil.ExpectFailure(t, sizeBytes > maxMessageBytes, "the list has %d bytes, expected at most %d", sizeBytes, maxMessageBytes)
+}

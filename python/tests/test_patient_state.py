@@ -2,11 +2,12 @@
 
 import importlib
 import itertools
+import os
 import sys
 import weakref
 from collections import defaultdict
 from dataclasses import dataclass
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from types import SimpleNamespace
 from typing import ClassVar, NamedTuple, Protocol
 
@@ -18,7 +19,7 @@ from torch import nn
 from torch.nn import functional
 
 from local_round import LocalStudy, check_study
-from pomona._references import find_patient_references
+from pomona._references import ObjectGraph, find_patient_references
 
 # Without restoration, the first patient would scale the others.
 VALUES = [1000.0, 2.0, 3.0, 4.0]
@@ -84,6 +85,18 @@ class ProtocolPatient(CallablePatient):
         return swap_maximum(MAXIMA, self.value)
 
 
+class Singleton(type):
+    instances: ClassVar = {}
+
+    def __call__(cls):
+        return cls.instances.setdefault(cls, super().__call__())
+
+
+class Scaler(metaclass=Singleton):
+    def __init__(self):
+        self.maxima = [1.0]
+
+
 def create_cached_patient(get_maxima):
     return lambda value, _: lambda: swap_maximum(get_maxima(), value)
 
@@ -105,6 +118,9 @@ PATIENT_BUILDERS = {
     "object that is its own copy": lambda value, maxima: UncopiedPatient(value=value, maxima=maxima),
     "copy method": lambda value, _: CopyingPatient(value=value),
     "cache": create_cached_patient(cache(lambda: torch.ones(1))),
+    "cache of a library's decorator": create_cached_patient(cache(torch.no_grad()(lambda: torch.ones(1)))),
+    "cache of a library's function": create_cached_patient(partial(cache(torch.ones), 1)),
+    "singleton": create_cached_patient(lambda: Scaler().maxima),
     "warm cache": create_cached_patient(warm_cache(cache(lambda: torch.ones(1)))),
     "warm bounded cache": create_cached_patient(warm_cache(lru_cache(1)(lambda: torch.ones(1)))),
 }
@@ -136,6 +152,12 @@ def test_warm_cache_keeps_its_entries(max_size, first_key):
     table = (load_table := lru_cache(max_size)(lambda _: torch.ones(1)))("warm")
     study = create_study([lambda: is_table_cached(first_key), *[is_table_cached] * 20], is_table_cached)
     assert [study.run_round().item() for _ in range(2)] == [21, 21]
+
+
+def test_example_that_would_empty_a_filled_cache_is_refused():
+    (load_value := lru_cache(2)(lambda value: value))(1)
+    with pytest.raises(ValueError, match=r"use functools\.cache"):
+        create_study([lambda: load_value(1)], lambda: load_value(2))
 
 
 def test_pandas_patient_needs_no_snapshot_of_its_own():
@@ -256,3 +278,60 @@ def test_attribute_that_a_call_adds_to_a_module_is_removed(installed_package):
 
     study = LocalStudy(nn.Linear(1, 1, bias=False), VALUES, compute_package_loss, [1.0], 1e6)
     assert study.run_round().item() == sum(VALUES)
+
+
+LOSS_SOURCE = """
+import torch
+
+
+def compute_relative_loss(model, value):
+    from ..scaling import swap_maximum
+
+    return model(torch.tensor([swap_maximum(value)]))
+
+
+def compute_dotted_loss(model, value):
+    import study_code.scaling
+
+    model.scaling = study_code.scaling.swap_maximum(value)
+    return model(torch.tensor([model.scaling]))
+"""
+
+
+@pytest.mark.parametrize("name", ["compute_relative_loss", "compute_dotted_loss"])
+def test_state_of_a_module_that_a_call_imports_is_restored(tmp_path, monkeypatch, name):
+    (tmp_path / "study_code/losses").mkdir(parents=True)
+    (tmp_path / "study_code/scaling.py").write_text(PACKAGE_SOURCE)
+    (tmp_path / "study_code/losses/plain.py").write_text(LOSS_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    function = getattr(importlib.import_module("study_code.losses.plain"), name)
+    try:
+        assert LocalStudy(nn.Linear(1, 1, bias=False), VALUES, function, [1.0], 1e6).run_round().item() == len(VALUES)
+    finally:
+        for module_name in [item for item in sys.modules if item.startswith("study_code")]:
+            del sys.modules[module_name]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: each import ends its worker")
+def test_import_that_only_patients_reach_costs_one_worker(installed_package, tmp_path):
+    def record_process():
+        importlib.import_module("study_package")
+        (tmp_path / f"process-{os.getpid()}").touch()
+        return 1
+
+    patient_count = 2 * torch.get_num_threads() + 4
+    create_study([record_process] * patient_count, lambda: 1).run_round()
+    assert len(list(tmp_path.glob("process-*"))) < patient_count
+
+
+ROWS_BY_ID = {1: torch.ones(1)}
+
+
+class ConstructedPatient:
+    def __init__(self, patient_id):
+        self.rows = ROWS_BY_ID[patient_id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: the globals of every method are state")
+def test_table_that_only_a_constructor_reads_is_no_state():
+    assert id(ROWS_BY_ID) not in ObjectGraph(find_patient_references(ConstructedPatient(1)).shared).objects

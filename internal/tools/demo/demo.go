@@ -234,7 +234,7 @@ func (demo *demo) submitStudy(ctx context.Context, random *rand.Rand) (client.Ap
 			LearningRate: 3,
 			Algorithm:    &pomonav1.OptimizerSpec_Sgd{Sgd: &pomonav1.SGDSpec{Momentum: 0.5}},
 		},
-	}, initialModel, client.AllowNoisyRounds()) // Nobody would resume a study that a small cohort paused.
+	}, initialModel, client.AllowNoisyRounds(), client.MaxDeniedFraction(1)) // Nobody would resume a study that a small or depleted cohort paused.
 }
 
 func (demo *demo) printStep(number int, format string, arguments ...any) {

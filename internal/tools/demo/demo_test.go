@@ -21,13 +21,13 @@ import (
 )
 
 // runReducedDemo fails the test if the demo leaves a file.
-func runReducedDemo(ctx context.Context, t *testing.T, patientCount int, output writerFunc) (*Report, error) {
+func runReducedDemo(ctx context.Context, t *testing.T, patientCount, roundCount int, output writerFunc) (*Report, error) {
 	binaryPath, directory := clustertest.BuildBinary(t), t.TempDir()
 	t.Setenv("TMPDIR", directory)
 	name, value, _ := strings.Cut(clustertest.RaceEnvironment, "=")
 	t.Setenv(name, value)
 	report, err := Run(ctx, Options{
-		BinaryPath: binaryPath, PatientCount: patientCount, ClientsPerHospital: 1, RoundCount: 2, UploadTimeout: 5 * time.Second,
+		BinaryPath: binaryPath, PatientCount: patientCount, ClientsPerHospital: 1, RoundCount: roundCount, UploadTimeout: 5 * time.Second,
 	}, output)
 	if entries, readErr := os.ReadDir(directory); readErr != nil || len(entries) != 0 {
 		t.Errorf("temporary directory holds %v with error %v, expected nothing", entries, readErr)
@@ -44,12 +44,12 @@ func (write writerFunc) Write(data []byte) (int, error) {
 
 func TestDemoTrainsAndAudits(t *testing.T) {
 	var output strings.Builder
-	report, err := runReducedDemo(t.Context(), t, 100, func(text string) { output.WriteString(text) })
+	report, err := runReducedDemo(t.Context(), t, 100, maxRoundCount, func(text string) { output.WriteString(text) })
 	if err != nil {
 		t.Fatalf("%v\n%s", err, &output)
 	}
-	if len(report.Rounds) != 2 || report.Audit.PatientCount != 100 || report.Audit.MaxEpsilon > policyEpsilon {
-		t.Fatalf("report is %+v, expected 2 rounds and 100 patients within epsilon %v", report, policyEpsilon)
+	if len(report.Rounds) != maxRoundCount || report.Audit.PatientCount != 100 || report.Audit.MaxEpsilon > policyEpsilon {
+		t.Fatalf("report is %+v, expected %d rounds and 100 patients within epsilon %v", report, maxRoundCount, policyEpsilon)
 	}
 	previousEpsilon := 0.0
 	for _, round := range report.Rounds {
@@ -66,7 +66,7 @@ func TestDemoTrainsAndAudits(t *testing.T) {
 
 // The demo's model needs 56 patients for a sum that is not nearly pure noise.
 func TestDemoContinuesAfterANoisyRound(t *testing.T) {
-	report, err := runReducedDemo(t.Context(), t, 50, func(string) {})
+	report, err := runReducedDemo(t.Context(), t, 50, 2, func(string) {})
 	if err != nil || len(report.Rounds) != 2 {
 		t.Errorf("report is %+v with error %v, expected 2 rounds", report, err)
 	}
@@ -98,7 +98,7 @@ func TestWaitForReleaseReportsAPausedStudy(t *testing.T) {
 func TestCanceledDemoLeavesNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err := runReducedDemo(ctx, t, 100, func(text string) {
+	_, err := runReducedDemo(ctx, t, 100, 2, func(text string) {
 		if strings.Contains(text, "held-out accuracy") {
 			cancel()
 		}

@@ -192,6 +192,11 @@ def _prepare_worker(
             runner.set_weights(weights, is_evaluation)
         plans, summaries[is_evaluation] = _plan_cohort(trainer, runner, cohort.patients, examples.traced, loss_plans)
         planned[is_evaluation] = cohort.patients, plans
+    if runner.has_lost_cache:  # No worker would have its entries.
+        raise ValueError(
+            "a fictitious patient adds an entry to a filled functools.lru_cache, which cannot be undone: use "
+            "functools.cache, or call the function's cache_clear() before training"
+        )
     shared_weights = {name: torch.from_numpy(values) for name, values in round_weights.items()}
     return summaries, Worker(runner, planned, shared_weights, clip_norm, task).serve_tasks
 

@@ -103,8 +103,12 @@ class ObjectGraph:
     def _add_function(self, function: FunctionType) -> None:
         self._add_variables(function.__globals__, _collect_operands(function.__code__, "_GLOBAL"))
         for name in _collect_operands(function.__code__, "IMPORT_NAME"):
+            self._pending.append(sys.modules.get(name))
+            # The import may be relative to any enclosing package.
             package = function.__globals__.get("__package__") or ""
-            self._pending.extend(map(sys.modules.get, (name, package, f"{package}.{name}")))
+            while package:
+                self._pending.extend(map(sys.modules.get, (package, f"{package}.{name}")))
+                package = package.rpartition(".")[0]
 
     def _add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
         for name in names:
@@ -183,11 +187,13 @@ def is_program_class(kind: type) -> bool:
 
 
 def _is_program_cache(value: object) -> bool:
-    """Return whether `value` is the result of `functools.lru_cache` for anything but a trusted library's function."""
+    """Return whether `value` is a result of `functools.lru_cache` that no trusted library defines."""
     if type(value) is not _lru_cache_wrapper:
         return False
-    function = vars(value).get("__wrapped__")
-    return type(function) is not FunctionType or is_program_code(function.__code__)
+    definition = module = sys.modules.get(value.__module__)
+    for name in vars(value).get("__qualname__", "").split("."):
+        definition = getattr(definition, "__dict__", {}).get(name)
+    return is_program_module(module) or getattr(definition, "__func__", definition) is not value
 
 
 def is_bounded_cache(value: Any) -> bool:
@@ -219,7 +225,7 @@ def _iterate_references(value: Any) -> Iterator[object]:
     if kind in _SCALAR_TYPES or issubclass(kind, (ModuleType, *GENERATOR_TYPES)):
         return
     if issubclass(kind, type):
-        yield from value.__bases__
+        yield from (*value.__bases__, kind)
         yield from vars(value).values() if is_program_class(value) else _iterate_methods(value)
         return
     if issubclass(kind, dict | MappingProxyType | list | tuple | set | frozenset | deque):

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import chain, count
-from types import CellType
+from types import CellType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -174,10 +174,10 @@ class StateSnapshot:
                     collection.clear()
                     (collection.update if isinstance(collection, set) else collection.extend)(elements)
         for namespace, name, value in self._variables:
-            if value is _MISSING:
-                namespace.pop(name, None)
-            else:
+            if value is not _MISSING:
                 namespace[name] = value
+            elif type(namespace.get(name)) is not ModuleType:  # Only the first import binds a submodule to its package.
+                namespace.pop(name, None)
         for restore_value in self._restorers:
             restore_value()
         for tensor in self._tensors:

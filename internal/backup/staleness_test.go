@@ -88,23 +88,45 @@ func TestNodesAndDisksRevealAReplacedLocation(t *testing.T) {
 	testutil.Must(cluster.prepareRestore("--repository", successor))
 }
 
-// This test shows an open bug, and is expected to fail: a restore reads a surviving disk's settings, but not its log's end.
-func TestSurvivingDiskRevealsARecentOlderCopy(t *testing.T) {
+// This test shows an open bug, and is expected to fail: a restore compares the archive's log with neither a disk's nor a backup's.
+func TestDiskOrBackupRevealsARecentOlderCopy(t *testing.T) {
+	for name, flags := range map[string][]string{"disk": nil, "backup": {"--repository=repository", "--key=key"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			location, olderCopy := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "copy")
+			cluster, tokens := startFixture(t, singleNodeTopology, location), makeTokens("patient", 2)
+			cluster.enrollTokens("standard", tokens[:1])
+			cluster.waitForCompleteArchive()
+			testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop())
+			testutil.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-Rp", location, olderCopy).Run())
+			cluster.startProcesses(cluster.LedgerNodes...)
+			cluster.waitForRecovery()
+			cluster.enrollTokens("standard", tokens[1:])
+			cluster.createBackup()
+			cluster.withdrawConsent(tokens[0])
+			if testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop()); flags != nil {
+				cluster.eraseDisks(cluster.LedgerNodes...)
+			}
+			testutil.RequireNoError(t, os.RemoveAll(location))
+			testutil.RequireNoError(t, os.Rename(olderCopy, location))
+			_, err := cluster.prepareRestore(flags...)
+			testutil.ExpectFailure(t, err == nil, "restore prepare has error %v for a copy that lacks a withdrawal", err)
+		})
+	}
+}
+
+// This test shows an open bug, and is expected to fail: a restore reads the index of every backup.
+func TestUnreadableOlderBackupBlocksNoRestore(t *testing.T) {
 	t.Parallel()
-	location, olderCopy := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "copy")
-	cluster, tokens := startFixture(t, singleNodeTopology, location), makeTokens("patient", 1)
-	cluster.enrollTokens("standard", tokens)
+	cluster := startFixture(t, singleNodeTopology)
 	cluster.waitForCompleteArchive()
-	testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop())
-	testutil.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-Rp", location, olderCopy).Run())
-	cluster.startProcesses(cluster.LedgerNodes...)
-	cluster.waitForRecovery()
-	cluster.withdrawConsent(tokens[0])
-	testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop())
-	testutil.RequireNoError(t, os.RemoveAll(location))
-	testutil.RequireNoError(t, os.Rename(olderCopy, location))
-	_, err := cluster.prepareRestore()
-	testutil.ExpectFailure(t, err == nil, "restore prepare has error %v for a copy that lacks a withdrawal", err)
+	olderPath := filepath.Join(cluster.workDirectory, "repository/indexes", cluster.createBackup())
+	cluster.createBackup()
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.Remove(olderPath))
+	testutil.RequireNoError(t, os.Symlink(olderPath, olderPath))
+	_, err := cluster.prepareRestore("--repository=repository", "--key=key")
+	testutil.ExpectFailure(t, err != nil && strings.Contains(err.Error(), filepath.Base(olderPath)), "restore prepare has error %v", err)
 }
 
 func TestDamagedNewestBackupIsNotPassedOverSilently(t *testing.T) {

@@ -5,4 +5,5 @@
 - **Cause:** Collections and objects were always private to their writer.
 - **Fix:** In a directory that has the setgid bit and full access for its group, they are open to that group. Any other directory stays private.
 - **Rejected:** A fixed user ID can collide with a machine's own users, and does not help an existing installation.
+- **Review:** A second model tester found that the manual's steps left existing collections without the setgid bit, which only their owner may set. The steps now set it.
 - **Test:** `TestObjectsOfASharedDirectoryAreOpenToItsGroup`.

@@ -136,3 +136,16 @@ func TestConfirmationOfAHospitalOmitsAValueThatAnotherMayReplace(t *testing.T) {
 		t.Errorf("patient 0 has the prior spend %d, expected 60", shard.priorSpendUnits[0])
 	}
 }
+
+func TestPatientOfAnEarlierReleasesRestoreAwaitsNoRestatement(t *testing.T) {
+	shard := newTestShard(t, 0)
+	testutil.RequireNoError(t, shard.CoverGap(Gap{
+		FirstPolicy: &pomonav1.Policy{}, Record: &statev1.GapRecord{}, EndSlot: 1,
+		LostPatients: []LostPatient{{Digest: patient.Digest(makeDigests([]int{0})), Policy: testPolicy}},
+	}))
+	// Versions 3 and 4 did not write this key.
+	shard.store.Delete([]byte(restoredPatientsKey))
+	shard.raiseVersion(clusterversion.Fifth)
+	count := shard.listReviews().UnrestatedCount
+	testutil.ExpectFailure(t, count > 0, "unrestated_count is %d, expected 0", count)
+}

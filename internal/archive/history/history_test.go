@@ -265,6 +265,13 @@ func TestMergesSearchCanSkipALostObject(t *testing.T) {
 				}
 			}
 			f.restart()
+			unconfirmed := &statev1.ListAccessRecords{AnyPatientIndexes: query.AnyPatientIndexes, SkipsLost: true}
+			if _, err := listAccessLog(t.Context(), f.querySealing, unconfirmed); err == nil || errors.Is(err, ErrLost) {
+				t.Errorf("the error is %v before any check has confirmed the loss, expected an unavailable history", err)
+			}
+			lostNames := map[string]bool{}
+			_ = f.openStore(0).CheckTree(t.Context(), f.getState().Sealed.Roots, Check{ReadsAll: true, ReportLoss: func(loss Loss) { lostNames[loss.GetName()] = true }})
+			f.reader.IsLost = func(_ uint32, name string) bool { return lostNames[name] }
 			if _, err := listAccessLog(t.Context(), f.querySealing, query); !errors.Is(err, ErrLost) || apierror.GetReason(err) != apierror.Unavailable {
 				t.Errorf("the error is %v, expected an unavailable history that is lost", err)
 			}
@@ -304,6 +311,23 @@ func TestOnlyRootsWithoutDroppedRecordsAreUnsealed(t *testing.T) {
 	f.runRandomCommands(200)
 	testutil.RequireNoError(t, f.runSealer())
 	f.compareAnswers()
+}
+
+// The sealer can run between the copy to an added location and the UnsealHistory that follows it.
+func TestRootWithALostSegmentStaysStoredAfterACopy(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 1, smallWindow).start()
+	f.commitKeys(makeKeyWithoutTime)
+	testutil.RequireNoError(t, f.runSealer())
+	maps.DeleteFunc(f.locations[0].objects, func(name string, _ []byte) bool { return strings.Contains(name, ".segment.000000000010.") })
+	f.locations = append(f.locations, &memoryLocation{objects: map[string][]byte{}})
+	roots := f.getState().Sealed.Roots
+	if err := f.openStore(0).CheckTree(t.Context(), roots, Check{Repairs: true}); !errors.Is(err, ErrLost) {
+		t.Fatalf("the copy's error is %v, expected a loss", err)
+	}
+	_ = f.runSealer()
+	_, err := f.applyToSealing(&statev1.UnsealHistory{Root: roots[0]})
+	testutil.ExpectFailure(t, err != nil, "the root cannot be sealed again: %v", err)
 }
 
 func TestRarePatientReadsFewObjects(t *testing.T) {

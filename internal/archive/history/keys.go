@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -18,7 +17,7 @@ func (sealer *Sealer) rememberKeys(ctx context.Context, state *statev1.HistoryPa
 	}
 	store, locationCount := sealer.OpenStore(ctx)
 	object, records, err := readRecordsBefore(ctx, store, state.Sealed.Roots, endPosition)
-	if errors.Is(err, ErrLost) && len(store.Locations) == locationCount {
+	if err != nil && len(store.Locations) == locationCount && store.isLost(ctx, object) {
 		err = sealer.checkLocations(ctx, store, locationCount)
 	}
 	if err != nil {
@@ -56,4 +55,13 @@ func readRecordsBefore(ctx context.Context, store Store, roots []*statev1.Histor
 			return object, nil, err
 		}
 	}
+}
+
+// isLost reports whether every location of the store confirms that it has no intact copy of object.
+func (store Store) isLost(ctx context.Context, object *statev1.HistoryObject) (isLost bool) {
+	// Only the report for object itself counts.
+	_ = store.CheckTree(ctx, []*statev1.HistoryObject{object}, Check{ReportLoss: func(loss Loss) {
+		isLost = isLost || loss.GetName() == store.getID(object).name
+	}})
+	return isLost
 }

@@ -37,6 +37,10 @@ const (
 
 // Reader answers queries from the sealed history. It is safe for concurrent use.
 type Reader struct {
+	// IsLost, if set before the first query, reports whether a [Store.CheckTree] of all locations has found an object lost.
+	// A query's own reads prove nothing: a location without its mount, or behind a proxy, also lacks every object.
+	IsLost func(decisionGroup uint32, name string) bool
+
 	openStore func(decisionGroup uint32) Store
 	onDamage  func(decisionGroup uint32, object *statev1.HistoryObject)
 	segments  *lru.Cache[string, *flight.Flight[*segment]]
@@ -123,7 +127,8 @@ func readObject[Value any](ctx context.Context, state *lookup, id objectID, owne
 	}
 	if slices.ContainsFunc(failures, repository.IsDamage) {
 		state.onDamage(state.store.DecisionGroup, owner)
-		if intact.err != nil && !slices.ContainsFunc(failures, func(err error) bool { return !repository.IsDamage(err) }) {
+		if intact.err != nil && !slices.ContainsFunc(failures, func(err error) bool { return !repository.IsDamage(err) }) &&
+			state.IsLost != nil && state.IsLost(state.store.DecisionGroup, id.name) {
 			intact.err = lossError{intact.err}
 		}
 	}

@@ -80,6 +80,9 @@ func (archiver *Archiver) initializeHistory() {
 		default:
 		}
 	})
+	state.reader.IsLost = func(decisionGroup uint32, name string) bool {
+		return state.losses.hasLoss(sharding.MakeDecisionGroupID(decisionGroup), name)
+	}
 }
 
 // CompleteQuery is [history.Reader.CompleteResult] for the decision group id.

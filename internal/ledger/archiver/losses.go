@@ -41,6 +41,12 @@ func (list *lossList) addLoss(id sharding.GroupID, loss history.Loss) bool {
 	return true
 }
 
+func (list *lossList) hasLoss(id sharding.GroupID, name string) bool {
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	return slices.ContainsFunc(list.lossesByGroup[id], func(loss history.Loss) bool { return loss.GetName() == name })
+}
+
 func (list *lossList) removeLoss(id sharding.GroupID, loss history.Loss) {
 	list.mutex.Lock()
 	defer list.mutex.Unlock()

@@ -40,7 +40,7 @@ were therefore enrolled at version 1, and never repeated. Each shard lists them 
 | Count every import of versions 2 to 4 | An access record does not say whether the file had the column, and those versions' upgrade steps asked for the repetition. |
 | A restore of a backup of version 2 or 3 lists the patients whom it enrolls | They have neither a hospital nor an access record, like the operator's of version 1. Guessing them from their slots freed real ones, who overspent. So those of an earlier release's restore are denied until a confirmation. |
 | A hospital's confirmation omits patients with prior spend and another hospital | A model tester confirmed north in the second history above, and south's restatement then replaced north's value. |
-| Move a duplicate's hospitals to its kept token | Hospitals stop listing a duplicate, and its dropped value is the person's. |
+| Move a duplicate's hospitals to its kept token | Hospitals stop listing a duplicate, and its dropped value is the person's. An import of the kept token first freed the person, who overspent, because that row omits the duplicate's value. Now only a confirmation does. |
 
 The shard reads its access log once for this, while no other command runs. Two cases leave no trace: a value that the operator stated for a hospital's patient,
 and a hospital that imported a patient at versions 2 to 4 without repeating its value.

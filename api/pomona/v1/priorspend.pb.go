@@ -216,7 +216,8 @@ type PersonPriorSpend struct {
 	MergePending bool `protobuf:"varint,5,opt,name=merge_pending,json=mergePending,proto3" json:"merge_pending,omitempty"`
 	// The hospitals that enrolled the person at version 1, and have not restated
 	// the prior spend since. The empty name is the operator. The person is denied
-	// unless there is none.
+	// unless there is none. NAME/merged is the hospital of a duplicate, which only a
+	// confirmation with all ends.
 	UnrestatedHospitals []string `protobuf:"bytes,6,rep,name=unrestated_hospitals,json=unrestatedHospitals,proto3" json:"unrestated_hospitals,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -752,7 +753,7 @@ func (x *ListPriorSpendReviewsResponse) GetUnrestatedCounts() []*UnrestatedCount
 // UnrestatedCount counts the persons who await one hospital's restatement.
 type UnrestatedCount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for the operator.
+	// As in PersonPriorSpend.unrestated_hospitals.
 	Hospital      string `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
 	PatientCount  uint32 `protobuf:"varint,2,opt,name=patient_count,json=patientCount,proto3" json:"patient_count,omitempty"`
 	unknownFields protoimpl.UnknownFields

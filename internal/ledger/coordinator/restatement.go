@@ -22,8 +22,8 @@ func (protocol *Protocol) ConfirmPriorSpend(ctx context.Context, confirmation *s
 	})
 }
 
-// moveUnrestated denies the kept token of a duplicate until hospitals have restated its prior spend. It then removes them from
-// the duplicate, so that a repeated merge does not undo a restatement.
+// moveUnrestated denies the kept token of a duplicate that hospitals have not restated, until a confirmation. It then removes
+// them from the duplicate, so that a repeated merge does not undo that.
 func (protocol *Protocol) moveUnrestated(ctx context.Context, duplicateDigest []byte, hospitals []string) (err error) {
 	for _, removes := range []bool{false, true} {
 		if err == nil && len(hospitals) > 0 {

@@ -63,11 +63,10 @@ func TestKeptTokenAwaitsItsDuplicatesRestatement(t *testing.T) {
 			runMove()
 			ledger.expectUnrestated(true, 0, 1)
 
-			if callCount%2 == 0 {
-				testutil.Must(ledger.enrollToken("south", highPolicy, 0, 0))
-			} else {
-				testutil.RequireNoError(t, ledger.ConfirmPriorSpend(t.Context(), &statev1.ConfirmPriorSpend{All: true}))
-			}
+			// The kept token's row lacks the duplicate's value.
+			testutil.Must(ledger.enrollToken("south", highPolicy, 0, 0))
+			ledger.expectUnrestated(true, 0, 1)
+			testutil.RequireNoError(t, ledger.ConfirmPriorSpend(t.Context(), &statev1.ConfirmPriorSpend{All: true}))
 			if runMove(); !ledger.moveDuplicates() {
 				t.Error("the migration is unfinished, expected no duplicate to move")
 			}

@@ -11,15 +11,9 @@ func (shard *Shard) listBelowFloor(added *hold) (denied []patient.Index) {
 		return nil
 	}
 	neededUnits := accounting.AddUnitLists(added.record.CostUnits, added.record.FloorUnits)
-	hasMergedFloors := len(shard.keptByDuplicatePolicy) > 0 && shard.hasFifthVersion()
 	for batch := range added.admitted.IterateBatches(&shard.batchBuffer) {
 		for _, index := range batch {
-			policyID := int(shard.policyIDs[patient.GetSlot(index)])
-			units := accounting.GetUnits(neededUnits, policyID)
-			if hasMergedFloors {
-				units = max(units, accounting.AddUnits(accounting.GetUnits(added.record.CostUnits, policyID), shard.findMergedFloor(index, added.record.FloorUnits)))
-			}
-			if shard.readBalance(index) < units {
+			if shard.readBalance(index) < accounting.GetUnits(neededUnits, int(shard.policyIDs[patient.GetSlot(index)])) {
 				denied = append(denied, index)
 			}
 		}

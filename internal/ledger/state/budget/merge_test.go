@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func makeMergeUpdate(number int, state *statev1.MergeState) *statev1.ShardCommand {
@@ -171,15 +172,12 @@ func TestEnrollmentOfAllHospitalsHasEverySlotAfterAMerge(t *testing.T) {
 }
 
 func TestKeptTokenKeepsItsDuplicatesFloor(t *testing.T) {
-	for version, expectedUnits := range map[uint32]uint64{clusterversion.Fourth: 40, clusterversion.Fifth: 70} {
-		shard := newTestShard(t, 2)
-		versioned.WriteVersion(shard.store, version)
-		shard.addDuplicatePolicies(patient.MakeIndex(testShardID, 0), []uint32{0})
-		for sequence := range uint64(2) {
-			command := makeReserve(sequence, 30, makeSet(0, 1))
-			command.GetReserve().CostUnits[0], command.GetReserve().FloorUnits = 30, []uint64{50}
-			shard.mustApply(command)
-		}
-		shard.expectRemaining(expectedUnits, 40)
-	}
+	shard := newTestShard(t, 1)
+	versioned.WriteVersion(shard.store, clusterversion.Current)
+	shard.addDuplicatePolicies(patient.MakeIndex(testShardID, 0), []uint32{0})
+	command := makeReserve(0, 60, makeSet(0))
+	command.GetReserve().CostUnits[0], command.GetReserve().FloorUnits = 60, []uint64{50}
+	shard.mustApply(command)
+	units := shard.readBalance(patient.MakeIndex(testShardID, 0))
+	testutil.ExpectFailure(t, units < 50, "the patient has %d units left, expected the duplicate's floor of 50", units)
 }

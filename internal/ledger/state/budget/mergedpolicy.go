@@ -60,13 +60,3 @@ func (shard *Shard) selectExcludedPatients(costUnits []uint64) *patient.Set {
 	}
 	return excluded
 }
-
-// findMergedFloor returns the highest of floorUnits among the policies of a kept token's duplicates, or zero.
-func (shard *Shard) findMergedFloor(index patient.Index, floorUnits []uint64) (highestUnits uint64) {
-	for policyID, units := range floorUnits {
-		if kept := shard.keptByDuplicatePolicy[uint8(policyID)]; units > highestUnits && kept != nil && kept.Contains(index) {
-			highestUnits = units
-		}
-	}
-	return highestUnits
-}

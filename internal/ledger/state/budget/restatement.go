@@ -3,6 +3,7 @@ package budget
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,9 @@ import (
 const (
 	unrestatedPrefix    = 'w'
 	restoredPatientsKey = "#restored"
+	// mergedSuffix follows the name of a duplicate's hospital in the row of the kept token. No hospital has such a name, so an
+	// import of the kept token, which omits the duplicate's value, does not restate it.
+	mergedSuffix = "/merged"
 )
 
 // readRestoredPatients lacks those of an earlier release's restore. They look like the operator's of version 1, and are denied.
@@ -113,7 +117,8 @@ func (shard *Shard) confirmPriorSpend(command *statev1.ConfirmPriorSpend) *state
 			confirmed = shard.omitSharedSpend(row.name, confirmed)
 		}
 		if len(confirmed) > 0 {
-			record := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CONFIRMATION, Hospital: row.name}
+			record := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CONFIRMATION}
+			record.Hospital = strings.TrimSuffix(row.name, mergedSuffix)
 			shard.recordAccess(command.Caller, record, confirmed...)
 			modifyHospital(shard.unrestated, row.name).patients.AndNot(patient.NewSet(confirmed...))
 		}
@@ -147,6 +152,9 @@ func (shard *Shard) moveUnrestated(command *statev1.MoveUnrestated) *statev1.Sha
 		return &statev1.ShardResult{KeptDigests: shard.readKeptDigest(index)}
 	}
 	for _, name := range command.Hospitals {
+		if !isDuplicate {
+			name = strings.TrimSuffix(name, mergedSuffix) + mergedSuffix
+		}
 		setMember(modifyHospital(shard.unrestated, name).patients, index, !isDuplicate)
 	}
 	shard.indexUnrestated()

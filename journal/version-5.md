@@ -21,3 +21,15 @@ Version 4 was then released without them. A comparison of the two found what a n
 
 The tests that had passed could not see any of this: every stored fixture was of version 3 or earlier. `release-4-killed.zip` now pins each stored value
 after a replay, and `release-4-deployment.zip` has everything else that version 4 writes.
+
+## The consortium's load
+
+Three alternating runs of each commit on one 32-core machine, with the production topology. Every run released all 600 rounds on time, with no violation.
+
+| | 53c76b33 | c9948a42 |
+| --- | --- | --- |
+| Service CPU a round, s | 1.76, 1.62, 1.69 | 1.38, 1.34, 1.47 |
+| Overhead p99, s; the limit is 1 | **1.25,** 0.45, 0.46 | 0.41, 0.37, 0.45 |
+| Transactions' p99, ms; the limit is 100 | **291,** 80, 77 | 69, 64, 75 |
+
+The failed run was the machine's first, and had the most steal time. Its cause was not examined.

@@ -120,21 +120,26 @@ func TestFollowerWithLostLogWaitsWhileLeaderIsDown(t *testing.T) {
 
 func TestBarrierLetsRecoveryFinishWithoutDeadPeer(t *testing.T) {
 	t.Parallel()
-	// Version 3 records no absence. On a slow machine, that of node 5 could end the recovery before the barrier does.
-	cluster := newCluster(t, 6, smallLimits)
-	cluster.getClusterVersion = func() uint32 { return clusterversion.Third }
-	cluster.startVoters(5)
-	cluster.writeKeys(0, 40)
-	cluster.crash(4, 5)
-	cluster.nodes[4].fileSystem = vfs.NewCrashableMem()
-	cluster.start(4)
-	cluster.waitForConvergence(1, 2, 3, 4)
-	if counters := cluster.getStatus(4).Counters; counters.BarrierRecoveries != 1 {
-		t.Errorf("counters are %+v, expected a barrier recovery", counters)
+	for _, version := range []uint32{clusterversion.Third, clusterversion.Current} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			cluster := newCluster(t, 6, smallLimits)
+			cluster.getClusterVersion = func() uint32 { return version }
+			cluster.startVoters(5)
+			cluster.writeKeys(0, 40)
+			cluster.crash(4, 5)
+			cluster.nodes[4].fileSystem = vfs.NewCrashableMem()
+			cluster.start(4)
+			cluster.waitForConvergence(1, 2, 3, 4)
+			// Only version 3 records no absence. On a slow machine, that of node 5 can end the recovery before the barrier does.
+			if counters := cluster.getStatus(4).Counters; counters.BarrierRecoveries != 1 && version == clusterversion.Third {
+				t.Errorf("counters are %+v, expected a barrier recovery", counters)
+			}
+			cluster.crash(1)
+			cluster.writeKeys(40, 45)
+			cluster.checkKeys(45)
+		})
 	}
-	cluster.crash(1)
-	cluster.writeKeys(40, 45)
-	cluster.checkKeys(45)
 }
 
 func TestExcusedPeerLetsGroupRestartWithoutIt(t *testing.T) {

@@ -23,10 +23,15 @@ func (store directoryStore) PutObject(ctx context.Context, name string, data []b
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if info, err := os.Stat(string(store)); err == nil && info.Mode()&sharedMode == sharedMode {
-		return store.putSharedObject(name, data)
+	// owner is nil unless root writes for another user.
+	owner := store.findOwner()
+	if owner != nil && (owner.Uid == 0 || os.Geteuid() != 0) {
+		owner = nil
 	}
-	if owner := store.findOwner(); owner != nil && owner.Uid != 0 && os.Geteuid() == 0 {
+	if info, err := os.Stat(string(store)); err == nil && info.Mode()&sharedMode == sharedMode {
+		return store.putSharedObject(name, data, owner)
+	}
+	if owner != nil {
 		return store.putObjectAsOwner(name, data, int(owner.Uid), int(owner.Gid))
 	}
 	if err := config.CreatePrivateDirectory(filepath.Dir(store.getPath(name))); err != nil {
@@ -39,7 +44,14 @@ func (store directoryStore) PutObject(ctx context.Context, name string, data []b
 const sharedMode = fs.ModeSetgid | 0o070
 
 // putSharedObject gives the store's group access to the object and its collection, whatever the umask. Both inherit the group.
-func (store directoryStore) putSharedObject(name string, data []byte) error {
+// Unless owner is nil, that user gets them too, and so need not be in the group.
+func (store directoryStore) putSharedObject(name string, data []byte, owner *syscall.Stat_t) error {
+	setOwner := func(file *os.File) error {
+		if owner == nil {
+			return nil
+		}
+		return file.Chown(int(owner.Uid), -1)
+	}
 	collectionPath := filepath.Dir(store.getPath(name))
 	if err := os.Mkdir(collectionPath, 0o700); err == nil {
 		if err := config.SyncDirectory(string(store)); err != nil {
@@ -57,7 +69,7 @@ func (store directoryStore) putSharedObject(name string, data []byte) error {
 	if err == nil && info.Mode()&sharedMode != sharedMode {
 		err = collection.Chmod(info.Mode() | sharedMode)
 	}
-	if err := errors.Join(err, collection.Close()); err != nil {
+	if err := errors.Join(err, setOwner(collection), collection.Close()); err != nil {
 		return err
 	}
 	// Unlike config.ReplaceFiles, this replaces a link, and needs no right to the previous file's owner.
@@ -67,6 +79,8 @@ func (store directoryStore) putSharedObject(name string, data []byte) error {
 	}
 	defer func() { _ = file.Cleanup() }()
 	if _, err := file.Write(data); err != nil {
+		return err
+	} else if err := setOwner(file.File); err != nil {
 		return err
 	} else if err := file.CloseAtomicallyReplace(); err != nil {
 		return err

@@ -12,20 +12,22 @@ func TestRootWritesObjectsForTheStoresOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can change the owner of a file")
 	}
-	checkRootWritesForOwner(t, "control")
-	checkRootWritesForOwner(t, "indexes")
+	checkRootWritesForOwner(t, "control", 0o700)
+	checkRootWritesForOwner(t, "indexes", 0o700)
+	checkRootWritesForOwner(t, "control", os.ModeSetgid|0o770)
 }
 
-func checkRootWritesForOwner(t *testing.T, firstCollection string) {
+func checkRootWritesForOwner(t *testing.T, firstCollection string, mode os.FileMode) {
 	const ownerID = 65534
 	store := directoryStore(t.TempDir())
+	testutil.RequireNoError(t, os.Chmod(string(store), mode))
 	testutil.RequireNoError(t, store.PutObject(t.Context(), firstCollection+"/first", []byte{1}))
 	testutil.RequireNoError(t, os.Chown(store.getPath(firstCollection), ownerID, ownerID))
 	testutil.RequireNoError(t, store.PutObject(t.Context(), "applied/marker", []byte{1}))
 	for _, name := range []string{"applied", "applied/marker"} {
 		info := testutil.Must(os.Stat(store.getPath(name)))
-		if userID := info.Sys().(*syscall.Stat_t).Uid; userID != ownerID || info.Mode().Perm()&0o077 != 0 {
-			t.Errorf("%s has user ID %d and mode %v, expected it to be private to %d", name, userID, info.Mode(), ownerID)
+		if userID := info.Sys().(*syscall.Stat_t).Uid; userID != ownerID || info.Mode().Perm()&^mode != 0 {
+			t.Errorf("%s has user ID %d and mode %v, expected %d and no access beyond %v", name, userID, info.Mode(), ownerID, mode)
 		}
 	}
 }

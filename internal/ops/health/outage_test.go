@@ -83,3 +83,13 @@ func TestStalledReplicaFailsTheWaitAndAStalledQuorumFailsTheStatus(t *testing.T)
 		t.Errorf("report is %+v, expected the round problems %q", report, expected)
 	}
 }
+
+// This test shows an open bug, and is expected to fail: a leader of version 4 reports no delay of its followers.
+func TestLaggingReplicaFailsTheWaitUnderAnEarlierLeader(t *testing.T) {
+	status := makeCatalogStatus(replicaStatuses{
+		{NodeId: 1, Reachable: true, AppliedIndex: 100_000}, {NodeId: 2, Reachable: true, AppliedIndex: 100_000}, {NodeId: 3, Reachable: true},
+	})
+	status.Groups[0].LeaderNodeId = 1
+	err := ledgerclient.CheckRecovered(status)
+	testutil.ExpectFailure(t, err == nil, "the wait has error %v for a replica that lacks 100,000 entries", err)
+}

@@ -59,7 +59,7 @@ func (bucket *bucket) getFault() bucketFault {
 
 // startBucket serves until ctx ends.
 func (cluster *cluster) startBucket(ctx context.Context) error {
-	listener, err := net.Listen("tcp", cluster.getBucketAddress())
+	listener, err := net.Listen("tcp", formatBucketAddress(cluster.host))
 	if err != nil {
 		return err
 	}
@@ -72,11 +72,11 @@ func (cluster *cluster) startBucket(ctx context.Context) error {
 	return nil
 }
 
-func (cluster *cluster) getBucketAddress() string { return cluster.host + ":7399" }
+func formatBucketAddress(host string) string { return host + ":7399" }
 
 func (cluster *cluster) listBucketVariables(party string) []string {
 	return []string{
-		"AWS_ENDPOINT_URL=http://" + cluster.getBucketAddress(), "AWS_ACCESS_KEY_ID=" + party,
+		"AWS_ENDPOINT_URL=http://" + formatBucketAddress(cluster.host), "AWS_ACCESS_KEY_ID=" + party,
 		"AWS_SECRET_ACCESS_KEY=unverified", "AWS_SESSION_TOKEN=",
 	}
 }

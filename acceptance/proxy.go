@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +78,13 @@ func (network *network) startProxy(ctx context.Context, host, source string) (st
 		return "", err
 	}
 	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// A client asks a proxy for an http:// endpoint without a tunnel.
+		if request.Method != http.MethodConnect && request.Host == formatBucketAddress(host) {
+			forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: request.Host})
+			forwarder.ErrorLog = log.New(io.Discard, "", 0) // A node that is killed cancels its requests.
+			forwarder.ServeHTTP(writer, request)
+			return
+		}
 		network.serveTunnel(ctx, source, writer, request)
 	})}
 	context.AfterFunc(ctx, func() { _ = server.Close() })

@@ -10,7 +10,7 @@ import (
 
 // addFinalReads replaces the listed budgets, access log, accounts and restore by those that match the record.
 func addFinalReads(record *Record) {
-	record.ClusterVersions, record.ListedBudgets = []uint32{4, 4}, map[uint32]ListedBudget{}
+	record.ClusterVersions, record.ListedBudgets = []uint32{5, 5}, map[uint32]ListedBudget{}
 	record.AccessRecords, record.AccountRows = nil, nil
 	const hospital, auditor = "hospital/hospital-0/admin", "auditor/auditor"
 	addAccess := func(kind pomonav1.AccessKind, actor string, patients ...uint32) {
@@ -159,7 +159,7 @@ var featureDefects = []recordDefect{
 	{"restore", "admitted patient 3", func(r *Record) { r.Restore.Admitted = []uint32{withdrawnPatient} }},
 	{"restore", "admitted patient 1", modifyAfterMerge(func(r *Record) { r.Restore.Admitted = []uint32{1} })},
 	{"restore", "after the restore", func(r *Record) { r.Transactions[0].Restored = Outcome{} }},
-	{"version", "[4 3 4]", func(r *Record) { r.ClusterVersions = []uint32{4, 3, 4} }},
+	{"version", "[5 4 5]", func(r *Record) { r.ClusterVersions = []uint32{5, 4, 5} }},
 	{"version", "[2]", func(r *Record) { r.ClusterVersions = []uint32{2} }},
 	{"coverage", "no merges", func(r *Record) { r.Studies[largeCohortStudy] = Study{} }},
 }

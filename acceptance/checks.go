@@ -227,7 +227,7 @@ func checkRenewals(analysis *analysis, report reporter) {
 	}
 }
 
-const expectedClusterVersion = 4
+const expectedClusterVersion = 5
 
 // checkClusterVersions requires that no fault, old disk or new node lowers the version.
 func checkClusterVersions(analysis *analysis, report reporter) {

@@ -11,5 +11,8 @@
   | --- | --- | --- | --- |
   | Before, at a load average of 400 | 674 | 2,746 | 84 s |
   | After, likewise | 30 | 52 | 10 s |
+  | Before, on an idle machine | 1,147 | 7,375 | 77 s |
+
+  No run used all ports, so this is the likely cause of that error, and not a proven one.
 
 - **Tests:** `TestFakeBinaryRunsNoTestsForAnUnknownCommand`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,10 @@ import (
 )
 
 const deploymentUsage = "the `DIRECTORY` that pomona init wrote, with its authorities' keys"
+
+// memberMemoryPercent is the share of the memory from which a member collects garbage early. By default its heap would
+// grow to twice its live size, whatever the machine has.
+const memberMemoryPercent = 70
 
 type fleetFlags struct {
 	fleet.Options
@@ -109,6 +114,7 @@ func (options *fleetFlags) runMember(command *cobra.Command, workloadPath string
 		}
 		defer func() { err = removeTemporaryDirectory(options.RelayDirectory, err) }()
 	}
+	debug.SetMemoryLimit(memory.GetLimitBytes() / 100 * memberMemoryPercent)
 	memory.ReserveHeap(uint64(options.heapMebibytes) << 20)
 	stopProfile, err := startProfile(options.profilePath)
 	if err != nil {

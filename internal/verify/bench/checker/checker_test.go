@@ -353,7 +353,7 @@ func TestEveryAccountOfSeveralBlocksIsCheckedOnce(t *testing.T) {
 	for _, attempt := range f.model.Attempts {
 		expectedCount += attempt.Contributed.OrCardinality(attempt.Unused)
 	}
-	for _, result := range []checker.Result{checker.Check(f.workload, f.History), checkInParts(f)} {
+	for _, result := range []checker.Result{checker.Check(f.workload, f.History), checkInParts(t, f)} {
 		if count := result.HotAdmission.Admitted + result.OtherAdmission.Admitted; result.ViolationCount != 0 || count != expectedCount {
 			t.Errorf("violations %v and %d admissions, expected none and %d", result.Violations, count, expectedCount)
 		}
@@ -361,7 +361,7 @@ func TestEveryAccountOfSeveralBlocksIsCheckedOnce(t *testing.T) {
 	for position := range f.Final.RemainingUnits {
 		f.Final.RemainingUnits[position]++
 	}
-	for _, result := range []checker.Result{checker.Check(f.workload, f.History), checkInParts(f)} {
+	for _, result := range []checker.Result{checker.Check(f.workload, f.History), checkInParts(t, f)} {
 		if result.ViolationCount != patientCount || len(result.Violations) != 20 {
 			t.Errorf("%d violations with %d messages, expected %d with 20", result.ViolationCount, len(result.Violations), patientCount)
 		}

@@ -47,7 +47,7 @@ func (checker *checker) listHoldEvents() (events []event) {
 			// The hold is in effect at both begin and end.
 			events = append(events,
 				event{begin - time.Nanosecond, func(accounts *accounts) { accounts.beginHold(attempt, sets, units) }},
-				event{end, func(accounts *accounts) { accounts.setHoldUnits(accounts.getHold(attempt), 0) }})
+				event{end, func(accounts *accounts) { accounts.endHold(attempt) }})
 		}
 	}
 	return events
@@ -85,6 +85,12 @@ func (accounts *accounts) beginHold(attempt *history.Attempt, unchargedSets []*r
 	}
 	hold.uncharged.AndNot(hold.contributed)
 	accounts.setHoldUnits(hold, units)
+}
+
+// endHold also frees the hold's sets. A later event of the attempt needs only what getHold builds again.
+func (accounts *accounts) endHold(attempt *history.Attempt) {
+	accounts.setHoldUnits(accounts.getHold(attempt), 0)
+	delete(accounts.holds, attempt)
 }
 
 // setHoldUnits changes hold.units, and accounts.heldUnits with it. A decrease adds modulo 2^64.

@@ -1,6 +1,9 @@
 package checker_test
 
 import (
+	"bytes"
+	"encoding/gob"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -9,6 +12,7 @@ import (
 
 	"github.com/pomona-consortium/pomona/internal/verify/bench/checker"
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // splitModel returns a model as a coordinator and two generators would have recorded it.
@@ -48,17 +52,34 @@ func splitModel(model *history.Model) (observed history.Model, parts []history.M
 	return observed, parts
 }
 
-func checkInParts(f fixture) checker.Result {
+// transferModel returns model as another member reads it.
+func transferModel(t *testing.T, model history.Model, spool *history.Spool) history.Model {
+	var stream bytes.Buffer
+	if err := history.EncodeModel(gob.NewEncoder(&stream), model); err != nil {
+		t.Fatal(err)
+	}
+	return testutil.Must(history.DecodeModel(gob.NewDecoder(&stream), spool))
+}
+
+func checkInParts(t *testing.T, f fixture) checker.Result {
+	spool, partSpool := testutil.Must(history.OpenSpool(t.TempDir(), slog.Default())), testutil.Must(history.OpenSpool(t.TempDir(), slog.Default()))
+	defer spool.Close()
 	observed, parts := splitModel(f.model)
+	observed, parts[0], parts[1] = transferModel(t, observed, partSpool), transferModel(t, parts[0], partSpool), transferModel(t, parts[1], partSpool)
 	merged := *f.History
-	merged.Models = []history.Model{history.MergeModel(f.workload, f.Faults, observed, parts)}
+	merged.Models = []history.Model{history.MergeModel(f.workload, f.Faults, observed, parts, spool)}
+	partSpool.Close()
 	result := checker.CheckScope(f.workload, &merged, checker.Scope{HasRun: true, ModelIndexes: []int{0}, AreRevealsUnobserved: true})
 	patientCount := uint32(f.workload.PatientCount)
 	for _, bounds := range [][2]uint32{{0, patientCount / 3}, {patientCount / 3, patientCount}} {
 		begin, end := bounds[0], bounds[1]
-		selected := merged.SelectAccounts(begin, end)
+		var stream bytes.Buffer
+		if err := history.EncodeAccounts(gob.NewEncoder(&stream), &merged, begin, end); err != nil {
+			t.Fatal(err)
+		}
+		selected := testutil.Must(history.DecodeAccounts(gob.NewDecoder(&stream)))
 		selected.Directory, selected.Final.Time, selected.Final.RemainingUnits = f.Directory, f.Final.Time, f.Final.RemainingUnits[begin:end]
-		selected.Models = []history.Model{merged.Models[0].SelectAccounts(begin, end)}
+		selected.Models = []history.Model{transferModel(t, merged.Models[0].SelectAccounts(begin, end), spool)}
 		result.AddResult(checker.CheckScope(f.workload, &selected, checker.Scope{BeginPosition: begin, EndPosition: end}))
 	}
 	return result
@@ -83,7 +104,7 @@ func TestCheckingInPartsEqualsCheckingTheWhole(t *testing.T) {
 			}
 			expected := checker.Check(f.workload, f.History)
 			expected.Coverage[checker.RuleRevealAfterCommit] = checker.Coverage{} // The parts have no tap.
-			if difference := cmp.Diff(expected, checkInParts(f)); difference != "" || (expected.ViolationCount > 0) != (modify != nil) {
+			if difference := cmp.Diff(expected, checkInParts(t, f)); difference != "" || (expected.ViolationCount > 0) != (modify != nil) {
 				t.Errorf("the whole has violations %v, and the parts differ (-whole +parts):\n%s", expected.Violations, difference)
 			}
 		})

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"encoding/gob"
 	"fmt"
 	"slices"
 	"sync"
@@ -123,11 +124,12 @@ func (local *member) pollContributors(ctx context.Context, stop <-chan struct{})
 		}
 		pollCtx, cancel := context.WithTimeout(ctx, time.Second)
 		// After a failure the readers keep their earlier patients.
-		positions, _, _ := fetchOnce[[]uint32](
+		positions, _, _ := fetchOnce(
 			pollCtx,
 			local.exchange,
 			local.MemberAddresses[1+index%local.layout.getGeneratorCount()],
 			itemContributors,
+			decodeMessage[[]uint32],
 		)
 		cancel()
 		local.load.SetRecentContributors(positions)
@@ -137,9 +139,9 @@ func (local *member) pollContributors(ctx context.Context, stop <-chan struct{})
 func (local *member) collectVerdicts(ctx context.Context) ([]verdict, error) {
 	record := local.load.GetHistory()
 	local.publishModels(record)
-	local.exchange.publishFunc(itemAccounts, func(recipient int) any {
+	local.exchange.publishStream(itemAccounts, func(encoder *gob.Encoder, recipient int) error {
 		_, _, scope := local.getCheckedShards(recipient)
-		return record.SelectAccounts(scope.BeginPosition, scope.EndPosition)
+		return history.EncodeAccounts(encoder, record, scope.BeginPosition, scope.EndPosition)
 	})
 	verdicts, err := fetchItems[verdict](ctx, local.exchange, local.MemberAddresses[1:], itemVerdict)
 	if err == nil {

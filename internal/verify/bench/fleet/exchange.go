@@ -33,24 +33,32 @@ const (
 type exchange struct {
 	server     *transport.Server
 	httpClient *http.Client
+	// unreachableTimeout is the constant of that name, except in tests.
+	unreachableTimeout time.Duration
 	// memberIndex is sent with each read, because an item can differ by recipient.
 	memberIndex int
 	// failed is closed once failure is set.
 	failed  chan struct{}
 	failure error
 	stop    func()
+	// encodingMutex is held for reading while an item is encoded, and guards isClosed.
+	encodingMutex sync.RWMutex
+	isClosed      bool
 
 	mutex sync.Mutex // guards items
 	items map[string]*item
 }
 
 type item struct {
-	// published is closed once getValue is set.
-	published chan struct{}
-	getValue  func(recipient int) any
+	// published is closed once encodeValue is set.
+	published   chan struct{}
+	encodeValue func(encoder *gob.Encoder, recipient int) error
 }
 
-var errMemberFailed = errors.New("the member has failed")
+var (
+	errMemberFailed      = errors.New("the member has failed")
+	errMemberUnreachable = errors.New("the member is unreachable")
+)
 
 func openExchange(deployment *identity.Deployment, listenAddress string, memberIndex int) (*exchange, error) {
 	issued, err := deployment.IssueIdentity(identity.Principal{Role: identity.RoleOperator, Name: "bench"})
@@ -58,10 +66,11 @@ func openExchange(deployment *identity.Deployment, listenAddress string, memberI
 		return nil, err
 	}
 	opened := &exchange{
-		httpClient:  transport.NewDialer(issued, nil).NewVectorClient(transport.Peer{Role: identity.RoleOperator, Name: "bench"}),
-		memberIndex: memberIndex,
-		failed:      make(chan struct{}),
-		items:       map[string]*item{},
+		httpClient:         transport.NewDialer(issued, nil).NewVectorClient(transport.Peer{Role: identity.RoleOperator, Name: "bench"}),
+		unreachableTimeout: unreachableTimeout,
+		memberIndex:        memberIndex,
+		failed:             make(chan struct{}),
+		items:              map[string]*item{},
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc(itemPattern, opened.serveItem)
@@ -78,12 +87,16 @@ func openExchange(deployment *identity.Deployment, listenAddress string, memberI
 }
 
 // closeExchange gives failure, unless it is nil, to every waiting reader, so that the run ends at once.
+// After it, no published value is read.
 func (exchange *exchange) closeExchange(failure error) {
 	if exchange.failure = failure; failure != nil {
 		close(exchange.failed)
 	}
 	exchange.stop()
 	exchange.httpClient.CloseIdleConnections()
+	exchange.encodingMutex.Lock()
+	defer exchange.encodingMutex.Unlock()
+	exchange.isClosed = true
 }
 
 func (exchange *exchange) getItem(name string) *item {
@@ -95,11 +108,15 @@ func (exchange *exchange) getItem(name string) *item {
 	return exchange.items[name]
 }
 
-// publishFunc may be called once for each name. getValue is called concurrently.
-func (exchange *exchange) publishFunc(name string, getValue func(recipient int) any) {
+// publishStream may be called once for each name. encodeValue is called concurrently.
+func (exchange *exchange) publishStream(name string, encodeValue func(encoder *gob.Encoder, recipient int) error) {
 	published := exchange.getItem(name)
-	published.getValue = getValue
+	published.encodeValue = encodeValue
 	close(published.published)
+}
+
+func (exchange *exchange) publishFunc(name string, getValue func(recipient int) any) {
+	exchange.publishStream(name, func(encoder *gob.Encoder, recipient int) error { return encoder.Encode(getValue(recipient)) })
 }
 
 func (exchange *exchange) publishValue(name string, value any) {
@@ -115,7 +132,11 @@ func (exchange *exchange) serveItem(writer http.ResponseWriter, request *http.Re
 	requested := exchange.getItem(request.PathValue("name"))
 	select {
 	case <-requested.published:
-		_ = gob.NewEncoder(writer).Encode(requested.getValue(recipient)) // The reader finds a truncated body.
+		exchange.encodingMutex.RLock()
+		defer exchange.encodingMutex.RUnlock()
+		if !exchange.isClosed {
+			_ = requested.encodeValue(gob.NewEncoder(writer), recipient) // The reader finds a truncated body.
+		}
 	case <-exchange.failed:
 		http.Error(writer, exchange.failure.Error(), http.StatusGone)
 	case <-time.After(longPollTimeout):
@@ -124,8 +145,15 @@ func (exchange *exchange) serveItem(writer http.ResponseWriter, request *http.Re
 	}
 }
 
+func decodeMessage[Value any](decoder *gob.Decoder) (value Value, err error) {
+	err = decoder.Decode(&value)
+	return value, err
+}
+
 // fetchOnce reports whether the item exists yet.
-func fetchOnce[Value any](ctx context.Context, exchange *exchange, address, name string) (value Value, found bool, err error) {
+func fetchOnce[Value any](
+	ctx context.Context, exchange *exchange, address, name string, decodeValue func(*gob.Decoder) (Value, error),
+) (value Value, found bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet,
@@ -140,7 +168,7 @@ func fetchOnce[Value any](ctx context.Context, exchange *exchange, address, name
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusOK:
-		err = gob.NewDecoder(response.Body).Decode(&value)
+		value, err = decodeValue(gob.NewDecoder(response.Body))
 		return value, err == nil, err
 	case http.StatusNoContent:
 		return value, false, nil
@@ -152,15 +180,26 @@ func fetchOnce[Value any](ctx context.Context, exchange *exchange, address, name
 
 // fetchItem waits until the member at address has published name.
 func fetchItem[Value any](ctx context.Context, exchange *exchange, address, name string) (Value, error) {
+	return fetchStream(ctx, exchange, address, name, decodeMessage[Value])
+}
+
+// fetchStream is fetchItem for an item of publishStream.
+func fetchStream[Value any](
+	ctx context.Context, exchange *exchange, address, name string, decodeValue func(*gob.Decoder) (Value, error),
+) (Value, error) {
 	for answerTime := time.Now(); ; {
-		value, found, err := fetchOnce[Value](ctx, exchange, address, name)
+		value, found, err := fetchOnce(ctx, exchange, address, name, decodeValue)
 		switch {
 		case found:
 			return value, nil
 		case err == nil:
 			answerTime = time.Now()
-		case errors.Is(err, errMemberFailed) || time.Since(answerTime) > unreachableTimeout || transport.Sleep(ctx, fetchRetryDelay) != nil:
+		case errors.Is(err, errMemberFailed) || transport.Sleep(ctx, fetchRetryDelay) != nil:
 			return value, fmt.Errorf("read %s from %s: %w", name, address, err)
+		case time.Since(answerTime) > exchange.unreachableTimeout:
+			return value, fmt.Errorf("read %s from %s: %w since %v, so the run has no verdict: it was not started, is cut off, "+
+				"or has died, which its log shows, or its machine's kernel log if it exhausted the memory: %w",
+				name, address, errMemberUnreachable, answerTime.Format(time.TimeOnly), err)
 		}
 	}
 }

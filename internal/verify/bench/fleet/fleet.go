@@ -4,7 +4,8 @@
 // runs the readers and the direct transactions, so that one clock orders all reads and
 // acknowledgments. Each other member is a generator, which runs the clients of some hospitals in
 // some models, with those hospitals' relays. No member ever holds the whole history: each model is
-// merged and checked by one generator, and so is each range of budget shards.
+// merged and checked by one generator, and so is each range of budget shards. Sums and patient sets
+// are in a history.Spool, and are transferred one attempt at a time.
 //
 //	layout.go       which member has which hospitals, models and patients
 //	exchange.go     how members read each other's results
@@ -18,6 +19,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -47,13 +49,16 @@ const (
 	itemConnected    = "connected"    // time.Duration by which a generator's clients connected after time zero
 	itemContributors = "contributors" // []uint32, which changes during the run
 	itemFinished     = "finished"     // history.History with a generator's totals
-	itemModels       = "models"       // map[int]history.Model, the publisher's records of the recipient's models
-	itemAccounts     = "accounts"     // the recipient's patients: history.History from the coordinator, else map[int]history.Model
+	itemModel        = "model"        // history.EncodeModel of the publisher's record; the name ends with the model's index
+	itemAccounts     = "accounts"     // history.EncodeAccounts of the recipient's patients, from the coordinator
+	itemCharges      = "charges"      // history.EncodeModel of the recipient's patients in a merged model; the name ends with its index
 	itemVerdict      = "verdict"      // verdict
 	itemDone         = "done"         // bool, once no member needs another
 	itemUsage        = "usage"        // map[string]processUsage, from a monitor
 	itemMachine      = "machine"      // history.Machine, from a monitor
 )
+
+func formatItemName(prefix string, index int) string { return fmt.Sprintf("%s-%d", prefix, index) }
 
 // verdict is the result of one generator's checks.
 type verdict struct {
@@ -93,6 +98,8 @@ type member struct {
 	layout   *layout
 	exchange *exchange
 	load     *generator.Generator
+	// spool has the sums and sets that this member records, merges or replays.
+	spool *history.Spool
 }
 
 // Run takes part in a run until its end. It returns the report at the coordinator, and otherwise nil.
@@ -104,6 +111,10 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if local.layout, err = newLayout(options.Workload, len(options.MemberAddresses)-1, options.HospitalGroupCount); err != nil {
 		return nil, err
 	}
+	if local.spool, err = history.OpenSpool("", options.Logger); err != nil {
+		return nil, err
+	}
+	defer local.spool.Close()
 	if local.exchange, err = openExchange(
 		options.Deployment,
 		cmp.Or(options.ListenAddress, options.MemberAddresses[options.MemberIndex]),
@@ -164,6 +175,7 @@ func (local *member) openLoad(share *generator.Share, listRelayAddresses func(id
 		Share:              share,
 		ClientOptions:      local.Clients,
 		Faults:             faults,
+		Spool:              local.spool,
 		Logger:             local.Logger,
 	})
 	return err
@@ -183,7 +195,7 @@ func (local *member) fetchLedgerIndexes(ctx context.Context) ([]uint32, error) {
 	group.SetLimit(parallelIndexPartCount)
 	for partIndex, enroller := range local.listGenerators(len(parts)) {
 		group.Go(func() (err error) {
-			partName := fmt.Sprintf("%s-%d", itemIndexes, partIndex)
+			partName := formatItemName(itemIndexes, partIndex)
 			address, name := enroller, itemEnrolled
 			if local.MemberIndex > 0 {
 				address, name = local.MemberAddresses[getIndexParent(local.MemberIndex)], partName
@@ -219,15 +231,13 @@ func (local *member) runWorkload(ctx context.Context, atStart func()) (time.Dura
 	return subprocess.ReadOwnCPUTime() - cpuTime, err
 }
 
-// publishModels gives each generator this member's records of the models that it checks.
+// publishModels gives this member's record of each model to the generator that checks it.
 func (local *member) publishModels(record *history.History) {
-	local.exchange.publishFunc(itemModels, func(recipient int) any {
-		models := map[int]history.Model{}
-		for _, index := range local.layout.listCheckedModels(recipient) {
-			models[index] = record.Models[index]
-		}
-		return models
-	})
+	for index, model := range record.Models {
+		local.exchange.publishStream(formatItemName(itemModel, index), func(encoder *gob.Encoder, _ int) error {
+			return history.EncodeModel(encoder, model)
+		})
+	}
 }
 
 // getCheckedShards returns the shards whose accounts a member checks, and their positions.

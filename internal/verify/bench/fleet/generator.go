@@ -3,9 +3,12 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
@@ -69,7 +72,7 @@ func (local *member) runShare(ctx context.Context) error {
 	local.exchange.publishValue(itemVerdict, checked)
 	// Other members may still need this one's items. The coordinator's exit also means that none does.
 	for found := false; !found && err == nil; {
-		_, found, err = fetchOnce[bool](ctx, local.exchange, local.MemberAddresses[0], itemDone)
+		_, found, err = fetchOnce(ctx, local.exchange, local.MemberAddresses[0], itemDone, decodeMessage[bool])
 	}
 	return nil
 }
@@ -162,46 +165,70 @@ func (local *member) checkModels(ctx context.Context, own *history.History) (ver
 	if len(indexes) == 0 {
 		return verdict{}, nil
 	}
-	addresses := []string{local.MemberAddresses[0]}
-	for index := 1 + local.layout.getColumn(local.MemberIndex); index < len(local.MemberAddresses); index += local.layout.columnCount {
-		addresses = append(addresses, local.MemberAddresses[index])
-	}
-	fetched, err := fetchItems[map[int]history.Model](ctx, local.exchange, addresses, itemModels)
-	if err != nil {
-		return verdict{}, err
-	}
 	record := &history.History{Directory: own.Directory, Faults: own.Faults, Models: make([]history.Model, len(own.Models))}
 	var models []*population.Model
 	for _, index := range indexes {
-		var parts []history.Model
-		for _, byIndex := range fetched {
-			parts = append(parts, byIndex[index])
-			delete(byIndex, index)
+		merged, err := local.mergeModel(ctx, own, index)
+		if err != nil {
+			return verdict{}, err
 		}
-		record.Models[index], models = history.MergeModel(
-			local.Workload,
-			own.Faults,
-			parts[0],
-			parts[1:],
-		), append(
-			models,
-			local.layout.models[index],
-		)
+		record.Models[index], models = merged, append(models, local.layout.models[index])
 	}
 	local.load.DownloadRetainedVersions(ctx, record.Models)
-	local.exchange.publishFunc(itemAccounts, func(recipient int) any {
-		_, _, scope := local.getCheckedShards(recipient)
-		selected := map[int]history.Model{}
-		for _, index := range indexes {
-			selected[index] = record.Models[index].SelectAccounts(scope.BeginPosition, scope.EndPosition)
-		}
-		return selected
-	})
+	for _, index := range indexes {
+		local.exchange.publishStream(formatItemName(itemCharges, index), func(encoder *gob.Encoder, recipient int) error {
+			_, _, scope := local.getCheckedShards(recipient)
+			return history.EncodeModel(encoder, record.Models[index].SelectAccounts(scope.BeginPosition, scope.EndPosition))
+		})
+	}
 	return verdict{
 		checker.CheckScope(local.Workload, record, checker.Scope{ModelIndexes: indexes, AreRevealsUnobserved: true}),
 		report.ListRounds(local.Workload, record, models),
 		breakdown.ListTimelines(record, models),
 	}, nil
+}
+
+// mergeModel merges a model's records, of which own has this member's.
+func (local *member) mergeModel(ctx context.Context, own *history.History, modelIndex int) (history.Model, error) {
+	partSpool, err := history.OpenSpool("", local.Logger)
+	if err != nil {
+		return history.Model{}, err
+	}
+	defer partSpool.Close()
+	var sources []modelSource
+	for index := range local.MemberAddresses {
+		if index == 0 || index != local.MemberIndex && local.layout.getColumn(index) == local.layout.getColumn(local.MemberIndex) {
+			sources = append(sources, modelSource{index, formatItemName(itemModel, modelIndex)})
+		}
+	}
+	fetched, err := local.fetchModels(ctx, sources, partSpool)
+	if err != nil {
+		return history.Model{}, err
+	}
+	return history.MergeModel(local.Workload, own.Faults, fetched[0], append(fetched[1:], own.Models[modelIndex]), local.spool), nil
+}
+
+// modelSource is an item that history.EncodeModel writes.
+type modelSource struct {
+	memberIndex int
+	itemName    string
+}
+
+// fetchModels returns the model of each source, in order.
+func (local *member) fetchModels(ctx context.Context, sources []modelSource, spool *history.Spool) ([]history.Model, error) {
+	decodeModel := func(decoder *gob.Decoder) (history.Model, error) { return history.DecodeModel(decoder, spool) }
+	models := make([]history.Model, len(sources))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelModelCount)
+	for step := range sources {
+		index := (step + local.MemberIndex) % len(sources)
+		group.Go(func() (err error) {
+			address := local.MemberAddresses[sources[index].memberIndex]
+			models[index], err = fetchStream(ctx, local.exchange, address, sources[index].itemName, decodeModel)
+			return err
+		})
+	}
+	return models, group.Wait()
 }
 
 // checkAccounts replays every charge on this member's shards, and adds to result.
@@ -210,23 +237,21 @@ func (local *member) checkAccounts(ctx context.Context, own *history.History, re
 	if beginShard == endShard {
 		return nil
 	}
-	record, err := fetchItem[history.History](ctx, local.exchange, local.MemberAddresses[0], itemAccounts)
+	record, err := fetchStream(ctx, local.exchange, local.MemberAddresses[0], itemAccounts, history.DecodeAccounts)
 	if err != nil {
 		return err
 	}
 	if record.Final, err = local.load.ReadFinalBalances(ctx, beginShard, endShard); err != nil {
 		return fmt.Errorf("read the final balances: %w", err)
 	}
-	fetched, err := fetchItems[map[int]history.Model](ctx, local.exchange, local.listGenerators(len(own.Models)), itemAccounts)
-	if err != nil {
+	var sources []modelSource
+	for modelIndex, memberIndex := range local.layout.modelCheckers {
+		sources = append(sources, modelSource{memberIndex, formatItemName(itemCharges, modelIndex)})
+	}
+	if record.Models, err = local.fetchModels(ctx, sources, local.spool); err != nil {
 		return err
 	}
-	record.Directory, record.Faults, record.Models = own.Directory, own.Faults, make([]history.Model, len(own.Models))
-	for _, byIndex := range fetched {
-		for index, model := range byIndex {
-			record.Models[index] = model
-		}
-	}
+	record.Directory, record.Faults = own.Directory, own.Faults
 	result.AddResult(checker.CheckScope(local.Workload, &record, scope))
 	return nil
 }

@@ -17,6 +17,8 @@ const (
 	indexTreeDegree = 2
 	// parallelIndexPartCount overlaps the encoding, transfer and decoding of the enrollers' parts.
 	parallelIndexPartCount = 4
+	// parallelModelCount is the number of models, or parts of one, that a member reads at once.
+	parallelModelCount = 4
 )
 
 // layout is the division of a run, which every member computes alike. The generators, from member 1

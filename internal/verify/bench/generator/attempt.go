@@ -279,6 +279,7 @@ func (attempt *attempt) finishClients() (admitted *roaring.Bitmap, isAdmitted []
 	if attempt.survivors == nil {
 		record.Sum = nil
 	}
+	attempt.study.generator.Spool.StoreAttempt(record)
 	attempt.participants, attempt.stopAwaiting, attempt.survivors, attempt.rosterIndexes = nil, nil, nil, nil
 	return roaring.Or(record.Contributed, record.Unused), isAdmitted
 }

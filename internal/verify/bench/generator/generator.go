@@ -91,6 +91,8 @@ type Options struct {
 	// Faults is written by the injector.
 	Faults *history.FaultLog
 	Hooks  Hooks
+	// Spool receives the sums and sets of each finished round. It may be nil.
+	Spool *history.Spool
 	ClientOptions
 	// Logger receives progress, and at the debug level each failed request and late action.
 	Logger *slog.Logger

@@ -170,6 +170,7 @@ func (round *round) recordRound() {
 	}
 	record.Denied = generator.enrollment.MergeLists(round.namedLists)
 	record.Denied.AndNot(admitted)
+	record.Denied = generator.Spool.StoreSet(record.Denied)
 	round.namedLists = nil
 
 	round.mutex.Lock()

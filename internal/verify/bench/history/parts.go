@@ -11,25 +11,18 @@ import (
 
 // MergeModel returns the record of one model that several generators drove. It takes the outcomes
 // and versions from observed, and the clients, patients and downloads from parts, whose hospitals are disjoint.
-// It modifies none of them.
-func MergeModel(definition *workload.Workload, faults []Fault, observed Model, parts []Model) Model {
-	attempts := map[AttemptID]*Attempt{}
-	getAttempt := func(stated Attempt) *Attempt {
-		if attempts[stated.ID] == nil {
-			stated.RoundIndex, stated.Contributed, stated.Unused = -1, roaring.New(), roaring.New()
-			attempts[stated.ID] = &stated
-		}
-		return attempts[stated.ID]
-	}
-	for _, attempt := range observed.Attempts {
-		getAttempt(attempt)
-	}
+// It modifies none of them, and stores each merged attempt and round in spool before it merges the next.
+func MergeModel(definition *workload.Workload, faults []Fault, observed Model, parts []Model, spool *Spool) Model {
+	attempts, attemptParts := map[AttemptID]Attempt{}, map[AttemptID][]*Attempt{}
 	for _, part := range parts {
 		for index := range part.Attempts {
 			if attempt := &part.Attempts[index]; attempt.RoundIndex >= 0 {
-				getAttempt(Attempt{ID: attempt.ID}).addPart(attempt)
+				attempts[attempt.ID], attemptParts[attempt.ID] = Attempt{ID: attempt.ID}, append(attemptParts[attempt.ID], attempt)
 			}
 		}
+	}
+	for _, attempt := range observed.Attempts {
+		attempts[attempt.ID] = attempt
 	}
 	merged := Model{Rounds: make([]Round, len(observed.Rounds)), Versions: slices.Clone(observed.Versions)}
 	merged.IsFinalStateUnread = observed.IsFinalStateUnread
@@ -37,11 +30,18 @@ func MergeModel(definition *workload.Workload, faults []Fault, observed Model, p
 		merged.addDownloads(part.Versions)
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(attempts), CompareAttemptIDs) {
-		attempts[id].Unused.AndNot(attempts[id].Contributed)
-		merged.Attempts = append(merged.Attempts, *attempts[id])
+		attempt := attempts[id]
+		attempt.RoundIndex, attempt.Contributed, attempt.Unused = -1, roaring.New(), roaring.New()
+		for _, part := range attemptParts[id] {
+			attempt.addPart(part)
+		}
+		attempt.Unused.AndNot(attempt.Contributed)
+		spool.StoreAttempt(&attempt)
+		merged.Attempts = append(merged.Attempts, attempt)
 	}
 	for roundIndex := range merged.Rounds {
 		merged.mergeRound(definition, faults, roundIndex, parts)
+		merged.Rounds[roundIndex].Denied = spool.StoreSet(merged.Rounds[roundIndex].Denied)
 	}
 	return merged
 }

@@ -28,7 +28,9 @@ type KeySpacePage struct {
 	Pairs []*KeyValuePair        `protobuf:"bytes,1,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	// Only in the empty page that ends an export: the log index of its key space.
 	// Zero from a node of version 3.
-	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Only in that page: the index of the group's last archive mark. Zero from a node before version 5.
+	ArchivedIndex uint64 `protobuf:"varint,3,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *KeySpacePage) GetPairs() []*KeyValuePair {
 func (x *KeySpacePage) GetLogIndex() uint64 {
 	if x != nil {
 		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *KeySpacePage) GetArchivedIndex() uint64 {
+	if x != nil {
+		return x.ArchivedIndex
 	}
 	return 0
 }
@@ -270,9 +279,11 @@ type ArchiveReference struct {
 	// The content of the archive's key file. The index is encrypted.
 	KeyFile []byte `protobuf:"bytes,4,opt,name=key_file,json=keyFile,proto3" json:"key_file,omitempty"`
 	// By group ID: the log index of the backup's key space.
-	LogIndexes    map[uint32]uint64 `protobuf:"bytes,5,rep,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogIndexes map[uint32]uint64 `protobuf:"bytes,5,rep,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By group ID: an index that the archive had reached. An archive that ends before it is an older copy.
+	ArchivedIndexes map[uint32]uint64 `protobuf:"bytes,6,rep,name=archived_indexes,json=archivedIndexes,proto3" json:"archived_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveReference) Reset() {
@@ -336,6 +347,13 @@ func (x *ArchiveReference) GetKeyFile() []byte {
 func (x *ArchiveReference) GetLogIndexes() map[uint32]uint64 {
 	if x != nil {
 		return x.LogIndexes
+	}
+	return nil
+}
+
+func (x *ArchiveReference) GetArchivedIndexes() map[uint32]uint64 {
+	if x != nil {
+		return x.ArchivedIndexes
 	}
 	return nil
 }
@@ -758,10 +776,11 @@ var File_pomona_state_v1_backup_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1cpomona/state/v1/backup.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x14pomona/v1/node.proto\"`\n" +
+	"\x1cpomona/state/v1/backup.proto\x12\x0fpomona.state.v1\x1a\x1bpomona/state/v1/shard.proto\x1a\x14pomona/v1/node.proto\"\x87\x01\n" +
 	"\fKeySpacePage\x123\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x1d.pomona.state.v1.KeyValuePairR\x05pairs\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"6\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12%\n" +
+	"\x0earchived_index\x18\x03 \x01(\x04R\rarchivedIndex\"6\n" +
 	"\fKeyValuePair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xcb\x03\n" +
@@ -778,15 +797,19 @@ const file_pomona_state_v1_backup_proto_rawDesc = "" +
 	"\bmanifest\x18# \x01(\fR\bmanifest\x124\n" +
 	"\n" +
 	"lost_nodes\x18$ \x03(\v2\x15.pomona.v1.LedgerNodeR\tlostNodes\x12;\n" +
-	"\aarchive\x18( \x01(\v2!.pomona.state.v1.ArchiveReferenceR\aarchive\"\x91\x02\n" +
+	"\aarchive\x18( \x01(\v2!.pomona.state.v1.ArchiveReferenceR\aarchive\"\xb8\x03\n" +
 	"\x10ArchiveReference\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\x06R\bledgerId\x12\x1c\n" +
 	"\tlocations\x18\x03 \x03(\tR\tlocations\x12\x19\n" +
 	"\bkey_file\x18\x04 \x01(\fR\akeyFile\x12R\n" +
 	"\vlog_indexes\x18\x05 \x03(\v21.pomona.state.v1.ArchiveReference.LogIndexesEntryR\n" +
-	"logIndexes\x1a=\n" +
+	"logIndexes\x12a\n" +
+	"\x10archived_indexes\x18\x06 \x03(\v26.pomona.state.v1.ArchiveReference.ArchivedIndexesEntryR\x0farchivedIndexes\x1a=\n" +
 	"\x0fLogIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aB\n" +
+	"\x14ArchivedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xeb\x01\n" +
 	"\x0fRestoredCluster\x124\n" +
@@ -834,7 +857,7 @@ func file_pomona_state_v1_backup_proto_rawDescGZIP() []byte {
 	return file_pomona_state_v1_backup_proto_rawDescData
 }
 
-var file_pomona_state_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_pomona_state_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_pomona_state_v1_backup_proto_goTypes = []any{
 	(*KeySpacePage)(nil),      // 0: pomona.state.v1.KeySpacePage
 	(*KeyValuePair)(nil),      // 1: pomona.state.v1.KeyValuePair
@@ -847,29 +870,31 @@ var file_pomona_state_v1_backup_proto_goTypes = []any{
 	(*GapRecord)(nil),         // 8: pomona.state.v1.GapRecord
 	(*LostPatientRecord)(nil), // 9: pomona.state.v1.LostPatientRecord
 	nil,                       // 10: pomona.state.v1.ArchiveReference.LogIndexesEntry
-	(*v1.LedgerNode)(nil),     // 11: pomona.v1.LedgerNode
-	(*MergeState)(nil),        // 12: pomona.state.v1.MergeState
-	(*Caller)(nil),            // 13: pomona.state.v1.Caller
-	(*PriorSpendValue)(nil),   // 14: pomona.state.v1.PriorSpendValue
+	nil,                       // 11: pomona.state.v1.ArchiveReference.ArchivedIndexesEntry
+	(*v1.LedgerNode)(nil),     // 12: pomona.v1.LedgerNode
+	(*MergeState)(nil),        // 13: pomona.state.v1.MergeState
+	(*Caller)(nil),            // 14: pomona.state.v1.Caller
+	(*PriorSpendValue)(nil),   // 15: pomona.state.v1.PriorSpendValue
 }
 var file_pomona_state_v1_backup_proto_depIdxs = []int32{
 	1,  // 0: pomona.state.v1.KeySpacePage.pairs:type_name -> pomona.state.v1.KeyValuePair
 	5,  // 1: pomona.state.v1.BackupIndex.groups:type_name -> pomona.state.v1.GroupBackup
-	11, // 2: pomona.state.v1.BackupIndex.lost_nodes:type_name -> pomona.v1.LedgerNode
+	12, // 2: pomona.state.v1.BackupIndex.lost_nodes:type_name -> pomona.v1.LedgerNode
 	3,  // 3: pomona.state.v1.BackupIndex.archive:type_name -> pomona.state.v1.ArchiveReference
 	10, // 4: pomona.state.v1.ArchiveReference.log_indexes:type_name -> pomona.state.v1.ArchiveReference.LogIndexesEntry
-	11, // 5: pomona.state.v1.RestoredCluster.lost_nodes:type_name -> pomona.v1.LedgerNode
-	6,  // 6: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
-	8,  // 7: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
-	12, // 8: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
-	13, // 9: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
-	14, // 10: pomona.state.v1.LostPatientRecord.prior_spend_values:type_name -> pomona.state.v1.PriorSpendValue
-	13, // 11: pomona.state.v1.LostPatientRecord.later_callers:type_name -> pomona.state.v1.Caller
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 5: pomona.state.v1.ArchiveReference.archived_indexes:type_name -> pomona.state.v1.ArchiveReference.ArchivedIndexesEntry
+	12, // 6: pomona.state.v1.RestoredCluster.lost_nodes:type_name -> pomona.v1.LedgerNode
+	6,  // 7: pomona.state.v1.GroupBackup.chunks:type_name -> pomona.state.v1.ChunkReference
+	8,  // 8: pomona.state.v1.GapHistoryRecord.gaps:type_name -> pomona.state.v1.GapRecord
+	13, // 9: pomona.state.v1.LostPatientRecord.merge:type_name -> pomona.state.v1.MergeState
+	14, // 10: pomona.state.v1.LostPatientRecord.caller:type_name -> pomona.state.v1.Caller
+	15, // 11: pomona.state.v1.LostPatientRecord.prior_spend_values:type_name -> pomona.state.v1.PriorSpendValue
+	14, // 12: pomona.state.v1.LostPatientRecord.later_callers:type_name -> pomona.state.v1.Caller
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_backup_proto_init() }
@@ -885,7 +910,7 @@ func file_pomona_state_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_backup_proto_rawDesc), len(file_pomona_state_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

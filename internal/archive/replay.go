@@ -37,7 +37,8 @@ type Entry struct {
 type LogEnd struct {
 	// Index is the last replayed index, or the one after which the replay began.
 	Index uint64
-	// KnownIndex is the highest index that the archive is known to have held. It exceeds Index if there is a hole.
+	// KnownIndex is the highest index that the archive is known to have held. It exceeds Index if there is a hole, and is
+	// lower if the replay began after the archive's end.
 	KnownIndex uint64
 	// TimeUnixMs and MaxUnarchivedBillionths are the highest among the segments whose entries of the group end last, up to
 	// Index. They are zero if no segment has such entries.
@@ -145,7 +146,7 @@ func (archive Archive) ReplayLog(
 			problems = append(problems, fmt.Errorf("no location has a readable entry %d of group %d, whose log reached index %d",
 				end.Index+1, groupID, end.KnownIndex))
 		}
-		end.KnownIndex = max(end.KnownIndex, end.Index)
+		end.KnownIndex = max(end.KnownIndex, replays[groupID].lastRunIndex)
 		ends[groupID] = end
 	}
 	if len(problems) > 0 && len(unread.unreadable) > 0 {

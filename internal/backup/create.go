@@ -188,8 +188,8 @@ func (creation *Creation) writeGroups(
 			Manifest: configuration.Identity.GetManifest().EncodeGzip(), LostNodes: ledger.ListKnownNodes(configuration),
 		}
 		copier := &groupCopier{
-			logIndexes: map[uint32]uint64{},
-			writer:     target.NewWriter(creation.Index, parent), nodes: creation.Index.LostNodes,
+			logIndexes: map[uint32]uint64{}, archivedIndexes: map[uint32]uint64{},
+			writer: target.NewWriter(creation.Index, parent), nodes: creation.Index.LostNodes,
 			client: keyspaceexport.Client{
 				Dialer: configuration.NewDialer(), RestoreID: settings.RestoreID, ReportNodeTime: clock.recordNodeTime,
 			},
@@ -204,7 +204,7 @@ func (creation *Creation) writeGroups(
 		if err := (Snapshot{target, creation.Index}).CheckLayout(ctx); err != nil {
 			return err
 		}
-		if creation.Index.Archive, err = describeArchive(ctx, Snapshot{target, creation.Index}, settings, copier.logIndexes); err != nil {
+		if creation.Index.Archive, err = describeArchive(ctx, Snapshot{target, creation.Index}, settings, copier); err != nil {
 			return err
 		}
 		creation.ledgerID = cmp.Or(placed.GetLedgerId(), creation.ledgerID)
@@ -231,9 +231,9 @@ type groupCopier struct {
 	client keyspaceexport.Client
 	nodes  []*pomonav1.LedgerNode
 
-	mutex sync.Mutex // guards logIndexes
-	// logIndexes has the index of each copied group.
-	logIndexes map[uint32]uint64
+	mutex sync.Mutex // guards the fields below
+	// logIndexes has the index of each copied group, and archivedIndexes that of its archive mark.
+	logIndexes, archivedIndexes map[uint32]uint64
 }
 
 func (copier *groupCopier) copyLedger(ctx context.Context, layout sharding.Layout) error {
@@ -262,11 +262,11 @@ func (copier *groupCopier) copyGroup(ctx context.Context, id sharding.GroupID) e
 		for _, node := range nodes {
 			var fetchErr error
 			err := copier.writer.WriteGroup(ctx, uint32(id), func(addPair repository.AddPairFunc) error {
-				var logIndex uint64
-				logIndex, fetchErr = copier.client.FetchKeySpace(ctx, node, id, addPair)
+				var lastPage *statev1.KeySpacePage
+				lastPage, fetchErr = copier.client.FetchKeySpace(ctx, node, id, addPair)
 				copier.mutex.Lock()
 				defer copier.mutex.Unlock()
-				copier.logIndexes[uint32(id)] = logIndex
+				copier.logIndexes[uint32(id)], copier.archivedIndexes[uint32(id)] = lastPage.GetLogIndex(), lastPage.GetArchivedIndex()
 				return fetchErr
 			})
 			if fetchErr == nil || !errors.Is(err, fetchErr) {
@@ -301,9 +301,9 @@ func checkDeploymentID(deploymentID string, configuration *config.Config) error 
 // describeArchive returns the reference from a backup to its archive. It returns nil if a node of version 3, which reports
 // no log index, has exported a group: the cluster then has no archive.
 func describeArchive(
-	ctx context.Context, backup Snapshot, settings *config.Ledger, logIndexes map[uint32]uint64,
+	ctx context.Context, backup Snapshot, settings *config.Ledger, copier *groupCopier,
 ) (*statev1.ArchiveReference, error) {
-	if slices.Contains(slices.Collect(maps.Values(logIndexes)), 0) {
+	if slices.Contains(slices.Collect(maps.Values(copier.logIndexes)), 0) {
 		return nil, nil
 	} else if settings.Archive == nil {
 		return nil, errors.New("the configuration has no ledger.archive, expected that of a running node")
@@ -313,7 +313,10 @@ func describeArchive(
 		return nil, fmt.Errorf("ledger.archive.key_file: %w", err)
 	}
 	placed, err := backup.readPlacement(ctx)
-	reference := &statev1.ArchiveReference{Epoch: settings.RestoreID, LedgerId: placed.GetLedgerId(), KeyFile: keyFile, LogIndexes: logIndexes}
+	reference := &statev1.ArchiveReference{
+		Epoch: settings.RestoreID, LedgerId: placed.GetLedgerId(), KeyFile: keyFile,
+		LogIndexes: copier.logIndexes, ArchivedIndexes: copier.archivedIndexes,
+	}
 	for _, location := range placed.GetArchive().GetLocations() {
 		reference.Locations = append(reference.Locations, location.Name)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -19,7 +20,7 @@ import (
 )
 
 // An older copy of the archive is consistent, and so is a location that the ledger has replaced. Only what is outside them
-// shows that they lack the newest log: the settings that a node has, a later backup, or the time.
+// shows that they lack the newest log: the settings that a node has, the marks of a disk or a backup, or the time.
 
 const (
 	// maxUnconfirmedAge exceeds the default time between two snapshots, which an idle ledger takes too.
@@ -34,6 +35,8 @@ type knownPlacement struct {
 	epoch string
 	// source names it in an error.
 	source string
+	// archivedIndexes has the marks of a stopped node's data directory, by group ID.
+	archivedIndexes map[uint32]uint64
 }
 
 // findKnownPlacements returns that of the configured node's data directory, and those of the running nodes of epoch.
@@ -42,17 +45,27 @@ func findKnownPlacements(ctx context.Context, configuration *config.Config, epoc
 	if configuration == nil || configuration.Ledger == nil {
 		return nil
 	}
-	if cached, restoreID := ledger.ReadKnownPlacement(configuration); cached.GetLedgerId() != 0 {
-		known = append(known, knownPlacement{cached, restoreID, "data_directory " + configuration.Server.DataDirectory})
-	}
-	nodes := ledger.ListKnownNodes(configuration)
+	nodes, isRunning := ledger.ListKnownNodes(configuration), false
 	for index, fetched := range (keyspaceexport.Client{Dialer: configuration.NewDialer(), RestoreID: epoch}).FetchPlacements(ctx, nodes) {
+		isRunning = isRunning || fetched != nil && nodes[index].Id == configuration.Ledger.NodeID
 		// A running ledger is about to write the record of a pending change.
 		if change := fetched.GetArchive().GetChange(); fetched.GetLedgerId() != 0 && (change == nil || change.Error != "") {
-			known = append(known, knownPlacement{fetched, epoch, fmt.Sprintf("the running node %d", nodes[index].Id)})
+			known = append(known, knownPlacement{Placement: fetched, epoch: epoch, source: fmt.Sprintf("the running node %d", nodes[index].Id)})
 		}
 	}
-	return known
+	cached, restoreID := ledger.ReadKnownPlacement(configuration)
+	if cached.GetLedgerId() == 0 {
+		return known
+	}
+	stored := knownPlacement{Placement: cached, epoch: restoreID, source: "data_directory " + configuration.Server.DataDirectory}
+	// A running ledger states its marks in its next segment.
+	if restoreID == epoch && !isRunning {
+		var err error
+		if stored.archivedIndexes, err = ledger.ReadArchivedIndexes(configuration); err != nil {
+			slog.Warn("the archive is compared only with the readable part of data_directory", "error", err)
+		}
+	}
+	return append([]knownPlacement{stored}, known...)
 }
 
 // findServedEpoch returns the latest epoch that can have served, compared with what the nodes of configuration know.
@@ -90,6 +103,32 @@ func (view *epochView) comparePlacement(known knownPlacement) {
 				listed.Name, known.source, settings.Version, recorded.GetVersion())
 		}
 	}
+}
+
+// compareMarks returns an error for each disk or backup with a mark past the archive's end. A mark states that the archive
+// has had those entries. The end of a log would prove nothing, because its last entries may not have been acknowledged.
+func (origin *Origin) compareMarks(view *epochView, coverage replay.Coverage) (errs []error) {
+	compare := func(source string, ledgerID uint64, epoch string, archivedIndexes map[uint32]uint64) {
+		if ledgerID != view.record.LedgerId || epoch != view.Epoch || len(view.Locations) == 0 {
+			return
+		}
+		for _, id := range slices.Sorted(maps.Keys(coverage.ArchiveEndIndexes)) {
+			if archivedIndex, endIndex := archivedIndexes[uint32(id)], coverage.ArchiveEndIndexes[id]; archivedIndex > endIndex {
+				errs = append(errs, fmt.Errorf("%s shows that the log of %s was archived up to index %d, but the locations that were read "+
+					"end at index %d. They are older copies, or have lost their newest log", source, id, archivedIndex, endIndex))
+				return
+			}
+		}
+	}
+	for _, known := range origin.knownPlacements {
+		compare(known.source, known.GetLedgerId(), known.epoch, known.archivedIndexes)
+	}
+	// Marks only rise, so the newest backup has the highest.
+	if len(origin.backups) > 0 {
+		reference := origin.backups[0].Archive
+		compare("backup "+origin.backups[0].Id, reference.LedgerId, reference.Epoch, reference.ArchivedIndexes)
+	}
+	return errs
 }
 
 func getLatestEndTime(coverage replay.Coverage) time.Time {
@@ -135,7 +174,7 @@ func (origin *Origin) checkSkippedBackups(view *epochView, coverage replay.Cover
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(errsByID))) {
 		if !slices.Contains(options.DamagedBackups, id) {
-			return fmt.Errorf("backup %s is damaged, and nothing else has all that it had: %w\nThe readable log of each group ends at:%s\n"+
+			return fmt.Errorf("backup %s is damaged or unreadable, and nothing else has all that it had: %w\nThe readable log of each group ends at:%s\n"+
 				"Recover it, or pass --damaged-backup %s, and bound what the ledger did after those times", id, errsByID[id], formatEndTimes(coverage), id)
 		}
 	}

@@ -27,7 +27,7 @@ type contents struct {
 	controlErr error
 	// backups are the ledger's intact ones of version 4 or later, newest first.
 	backups []*statev1.BackupIndex
-	// damagedBackups has the error of each damaged index that is newer than those, by ID.
+	// damagedBackups has the error of each index that is damaged or unreadable, by ID.
 	damagedBackups map[string]error
 }
 
@@ -46,9 +46,10 @@ func readContents(ctx context.Context, name string, source repository.Repository
 	found.damagedBackups = map[string]error{}
 	for _, id := range slices.Backward(ids) {
 		switch index, err := source.ReadIndex(ctx, id); {
-		case err != nil && !repository.IsDamage(err):
+		case err != nil && !repository.IsDamage(err) && (found.ledgerID == 0 || ctx.Err() != nil):
+			// Nothing else shows which ledger this is.
 			return found, err
-		case err != nil && len(found.backups) == 0:
+		case err != nil:
 			found.damagedBackups[id] = err
 		case index.GetArchive() == nil, ledgeridentity.IsRehearsal(index.Archive.Epoch):
 		case found.ledgerID == 0, found.ledgerID == index.Archive.LedgerId:

@@ -241,10 +241,10 @@ func (origin *Origin) replayEpoch(ctx context.Context, view *epochView, load rep
 	}
 	// A running ledger may have changed its locations since the view.
 	if view.IsFenced {
-		view.comparePlacement(knownPlacement{placed, view.Epoch, "the archived catalog"})
+		view.comparePlacement(knownPlacement{Placement: placed, epoch: view.Epoch, source: "the archived catalog"})
 	}
 	coverage := source.GetCoverage()
-	replayed := &replayedEpoch{ledger, source, slices.Concat(view.listFailures(), view.missing, coverage.Missing)}
+	replayed := &replayedEpoch{ledger, source, slices.Concat(view.listFailures(), view.missing, coverage.Missing, origin.compareMarks(view, coverage))}
 	// Pruning keeps the newest segment, also of an idle ledger.
 	hasSegments, err := view.HasSegments(ctx)
 	if !hasSegments && coverage.HasRun && len(coverage.Missing) == 0 {

@@ -10,9 +10,13 @@ import (
 	"testing"
 	"time"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -88,9 +92,21 @@ func TestNodesAndDisksRevealAReplacedLocation(t *testing.T) {
 	testutil.Must(cluster.prepareRestore("--repository", successor))
 }
 
-// This test shows an open bug, and is expected to fail: a restore compares the archive's log with neither a disk's nor a backup's.
+// waitForShardMarks waits until each shard of node 1 has a mark for all its commands.
+func (cluster *fixture) waitForShardMarks() {
+	exporter := keyspaceexport.Client{Dialer: clustertest.LoadConfig(cluster.t, cluster.Cluster, "ledger-1").NewDialer(), ReportNodeTime: func(time.Time) {}}
+	node := &pomonav1.LedgerNode{Id: 1, Address: cluster.LedgerNodes[0].Address}
+	for shard := range uint32(singleNodeTopology.ShardCount) {
+		testutil.WaitUntil(cluster.t, "the shard's last entry is its mark", func() bool {
+			lastPage, err := exporter.FetchKeySpace(cluster.t.Context(), node, sharding.MakeShardID(shard), func(*statev1.KeyValuePair) error { return nil })
+			return err == nil && lastPage.ArchivedIndex+1 >= lastPage.LogIndex
+		})
+	}
+}
+
 func TestDiskOrBackupRevealsARecentOlderCopy(t *testing.T) {
-	for name, flags := range map[string][]string{"disk": nil, "backup": {"--repository=repository", "--key=key"}} {
+	t.Parallel()
+	for name, flags := range map[string][]string{"data_directory": nil, "backup": {"--repository=repository", "--key=key"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			location, olderCopy := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "copy")
@@ -102,6 +118,7 @@ func TestDiskOrBackupRevealsARecentOlderCopy(t *testing.T) {
 			cluster.startProcesses(cluster.LedgerNodes...)
 			cluster.waitForRecovery()
 			cluster.enrollTokens("standard", tokens[1:])
+			cluster.waitForShardMarks()
 			cluster.createBackup()
 			cluster.withdrawConsent(tokens[0])
 			if testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop()); flags != nil {
@@ -110,12 +127,46 @@ func TestDiskOrBackupRevealsARecentOlderCopy(t *testing.T) {
 			testutil.RequireNoError(t, os.RemoveAll(location))
 			testutil.RequireNoError(t, os.Rename(olderCopy, location))
 			_, err := cluster.prepareRestore(flags...)
-			testutil.ExpectFailure(t, err == nil, "restore prepare has error %v for a copy that lacks a withdrawal", err)
+			testutil.RequireErrorText(t, err, "They are older copies")
+			report := testutil.Must(cluster.prepareRestore(slices.Concat(flags, zeroBound)...))
+			if len(report.Missing) != 1 || !strings.HasPrefix(report.Missing[0], name) {
+				t.Errorf("missing is %q, expected the evidence of the %s", report.Missing, name)
+			}
+			if flags == nil {
+				_, err := cluster.runCommand("ledger-1", "backup", "verify")
+				testutil.RequireErrorText(t, err, "They are older copies")
+			}
 		})
 	}
 }
 
-// This test shows an open bug, and is expected to fail: a restore reads the index of every backup.
+// During an outage of the archive, a withdrawal is committed, and not acknowledged.
+func TestDiskAndBackupAheadOfTheArchiveBlockNoRestore(t *testing.T) {
+	t.Parallel()
+	location := filepath.Join(t.TempDir(), "archive")
+	cluster, tokens := startFixture(t, singleNodeTopology, location), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	cluster.waitForCompleteArchive()
+	cluster.waitForShardMarks()
+	testutil.RequireNoError(t, os.Rename(location, location+".unmounted"))
+	_, err := cluster.openAPICaller("hospital-0").WithdrawConsent(t.Context(), &pomonav1.WithdrawConsentRequest{Token: tokens[0][:]})
+	testutil.RequireErrorText(t, err, "archive")
+	cluster.createBackup()
+	cluster.killProcesses(cluster.LedgerNodes...)
+	testutil.RequireNoError(t, os.RemoveAll(location))
+	testutil.RequireNoError(t, os.Rename(location+".unmounted", location))
+
+	flags := []string{"--repository=repository", "--key=key"}
+	if report := testutil.Must(cluster.prepareRestore(flags...)); len(report.Missing) > 0 {
+		t.Errorf("missing is %q, expected none", report.Missing)
+	}
+	cluster.eraseDisks(cluster.LedgerNodes...)
+	cluster.restoreNodes(cluster.LedgerNodes, flags...)
+	if !cluster.getBudget(tokens[0]).ConsentWithdrawn {
+		t.Error("the backup lacks the withdrawal, expected it to be ahead of the archive")
+	}
+}
+
 func TestUnreadableOlderBackupBlocksNoRestore(t *testing.T) {
 	t.Parallel()
 	cluster := startFixture(t, singleNodeTopology)
@@ -125,8 +176,9 @@ func TestUnreadableOlderBackupBlocksNoRestore(t *testing.T) {
 	cluster.destroyLedger()
 	testutil.RequireNoError(t, os.Remove(olderPath))
 	testutil.RequireNoError(t, os.Symlink(olderPath, olderPath))
-	_, err := cluster.prepareRestore("--repository=repository", "--key=key")
-	testutil.ExpectFailure(t, err != nil && strings.Contains(err.Error(), filepath.Base(olderPath)), "restore prepare has error %v", err)
+	if report := testutil.Must(cluster.prepareRestore("--repository=repository", "--key=key")); len(report.Missing) > 0 {
+		t.Errorf("missing is %q, expected none", report.Missing)
+	}
 }
 
 func TestDamagedNewestBackupIsNotPassedOverSilently(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -71,4 +72,9 @@ func ListKnownNodes(configuration *config.Config) (nodes []*pomonav1.LedgerNode)
 func ReadKnownPlacement(configuration *config.Config) (cached *statev1.Placement, restoreID string) {
 	stored, _ := os.ReadFile(filepath.Join(configuration.Server.DataDirectory, restoreIDFileName))
 	return openPlacementCache(configuration, slog.Default()).GetPlacement(), cmp.Or(string(stored), configuration.Ledger.RestoreID)
+}
+
+// ReadArchivedIndexes is [replication.ReadArchivedIndexes] for the configured node, which must not be running.
+func ReadArchivedIndexes(configuration *config.Config) (map[uint32]uint64, error) {
+	return replication.ReadArchivedIndexes(vfs.Default, configuration.Server.DataDirectory)
 }

@@ -5,5 +5,5 @@
 - **Cause:** Such an archive is consistent, and nothing outside it was consulted.
 - **Fix:** `verify` and `prepare` compare the records with the settings of the running nodes, of the configured node's disk and of the replayed catalog. An archive that ends over 15 minutes before the command needs `--lost-at`, and bounds if it ends before that ([the design](../archive-read-results.md)).
 - **Cost:** Most real restores need `--lost-at`. That of a ledger that was idle also needs bounds of 0.
-- **Limits:** An older copy that ends within 15 minutes of the command is detected only with `--lost-at`, which the manual always passes.
+- **Limits:** An older copy that ends within 15 minutes of the command is detected only with `--lost-at`, or by [a disk or a backup](recent-older-copy-of-the-archive.md).
 - **Tests:** `TestNodesAndDisksRevealAReplacedLocation`, `TestArchiveThatEndsLongAgoNeedsTheTimeOfTheLoss`, `TestOldEndNeedsTheTimeOfTheLoss`

@@ -61,6 +61,8 @@ type Coverage struct {
 	EndTimesUnixMs map[sharding.GroupID]int64
 	// EndIndexes has the log index that each group has reached.
 	EndIndexes map[sharding.GroupID]uint64
+	// ArchiveEndIndexes has the highest index that the archive itself shows. A backup may be ahead of it.
+	ArchiveEndIndexes map[sharding.GroupID]uint64
 	// HasRun is set if a snapshot is later than the start of the epoch.
 	HasRun bool
 	// Missing describes what the ledger has acknowledged and the archive lacks. A restore then needs a [Bound].
@@ -77,7 +79,9 @@ func NewArchiveSource(ctx context.Context, stored archive.Archive, backups []Sna
 	return &ArchiveSource{
 		archive: stored, load: load, snapshotNames: snapshotNames, backups: backups, models: stored.NewModelReader(),
 		snapshots: map[uint32]*statev1.ArchiveSnapshot{},
-		coverage:  Coverage{EndTimesUnixMs: map[sharding.GroupID]int64{}, EndIndexes: map[sharding.GroupID]uint64{}},
+		coverage: Coverage{
+			EndTimesUnixMs: map[sharding.GroupID]int64{}, EndIndexes: map[sharding.GroupID]uint64{}, ArchiveEndIndexes: map[sharding.GroupID]uint64{},
+		},
 	}, err
 }
 
@@ -190,7 +194,7 @@ func (source *ArchiveSource) ReadLogs(ctx context.Context, ids []sharding.GroupI
 		}
 		coverage.UnarchivedBillionths = max(coverage.UnarchivedBillionths, billionths)
 		coverage.HasRun = coverage.HasRun || snapshot.Index > archive.ImportedIndex
-		coverage.EndIndexes[sharding.GroupID(groupID)] = end.Index
+		coverage.EndIndexes[sharding.GroupID(groupID)], coverage.ArchiveEndIndexes[sharding.GroupID(groupID)] = end.Index, end.KnownIndex
 		coverage.EndTimesUnixMs[sharding.GroupID(groupID)] = max(end.TimeUnixMs, snapshot.TimeUnixMs)
 	}
 	return nil

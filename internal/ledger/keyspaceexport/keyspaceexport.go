@@ -75,7 +75,9 @@ func (handler Handler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		hasStarted = true
 		page := &statev1.KeySpacePage{Pairs: make([]*statev1.KeyValuePair, len(pairs))}
 		if len(pairs) == 0 {
-			page.LogIndex = logIndex
+			// A replica that has stopped reports no mark, like a node before version 5.
+			mark, _, _ := handler.Host.GetArchiveState(uint32(groupID))
+			page.LogIndex, page.ArchivedIndex = logIndex, mark.Index
 		}
 		for index, pair := range pairs {
 			page.Pairs[index] = &statev1.KeyValuePair{Key: pair.Key, Value: pair.Value}
@@ -111,11 +113,11 @@ type Client struct {
 	ReportNodeTime func(time.Time)
 }
 
-// FetchKeySpace passes each pair of a group that node leads to visit, in ascending order of key. It returns their
-// log index, or zero from a node of version 3.
+// FetchKeySpace passes each pair of a group that node leads to visit, in ascending order of key. It returns the
+// empty page that ends the export.
 func (client Client) FetchKeySpace(
 	ctx context.Context, node *pomonav1.LedgerNode, id sharding.GroupID, visit func(*statev1.KeyValuePair) error,
-) (logIndex uint64, err error) {
+) (lastPage *statev1.KeySpacePage, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	idleTimer := time.AfterFunc(pageTimeout, func() { cancel(fmt.Errorf("no progress in %v", pageTimeout)) })
@@ -123,17 +125,17 @@ func (client Client) FetchKeySpace(
 	url := transport.FormatURL(node.Address) + router.GetPeerPathPrefix(client.RestoreID) + Path
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s?group=%d", url, id), nil)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	httpClient := client.Dialer.NewVectorClient(transport.ExpectLedgerNode(node.Id))
 	defer httpClient.CloseIdleConnections()
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return 0, transport.ReadError(response)
+		return nil, transport.ReadError(response)
 	}
 	if nodeTime, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 		client.ReportNodeTime(nodeTime)
@@ -141,25 +143,25 @@ func (client Client) FetchKeySpace(
 	return readPages(response.Body, func() { idleTimer.Reset(pageTimeout) }, visit)
 }
 
-func readPages(body io.Reader, reportPage func(), visit func(*statev1.KeyValuePair) error) (logIndex uint64, err error) {
+func readPages(body io.Reader, reportPage func(), visit func(*statev1.KeyValuePair) error) (lastPage *statev1.KeySpacePage, err error) {
 	reader := bufio.NewReader(body)
 	var previousKey []byte
 	for {
 		var page statev1.KeySpacePage
 		if err := (protodelim.UnmarshalOptions{MaxSize: maxPageBytes}).UnmarshalFrom(reader, &page); err != nil {
-			return 0, fmt.Errorf("the export ended before its last page: %w", err)
+			return nil, fmt.Errorf("the export ended before its last page: %w", err)
 		}
 		if len(page.Pairs) == 0 {
-			return page.LogIndex, nil
+			return &page, nil
 		}
 		reportPage()
 		for _, pair := range page.Pairs {
 			if bytes.Compare(pair.Key, previousKey) <= 0 {
-				return 0, errors.New("the export has a key that is empty or out of order")
+				return nil, errors.New("the export has a key that is empty or out of order")
 			}
 			previousKey = pair.Key
 			if err := visit(pair); err != nil {
-				return 0, err
+				return nil, err
 			}
 		}
 	}

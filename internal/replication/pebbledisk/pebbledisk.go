@@ -44,6 +44,7 @@ type Disk struct {
 // the goroutine that met one, and any call that depends on it, blocks until the
 // process exits.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal func(error)) (*Disk, error) {
+	_, isReadOnly := fileSystem.(ReadOnlyFileSystem)
 	fileSystem = listingFileSystem{fileSystem}
 	events := eventLogger{logger: logger, reportFatal: reportFatal}
 	opening := &openingFileSystem{
@@ -54,6 +55,7 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	defer cache.Unref()
 	options := &pebble.Options{
 		FS:                 opening,
+		ReadOnly:           isReadOnly,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger:             events,
 		EventListener: &pebble.EventListener{
@@ -110,6 +112,9 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger, reportFatal 
 	opening.isOpen.Store(true)
 	options.EnsureDefaults()
 	disk := &Disk{reader: reader{database, cache}, database: database, options: options, directory: directory}
+	if isReadOnly {
+		return disk, nil
+	}
 	if err := disk.removeUningestedTables(); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
@@ -53,16 +54,20 @@ func (replica *Replica) GetBarrierIndex() uint64 { return replica.applier.archiv
 // GetAppliedPosition returns the index and the term of the last applied entry.
 func (replica *Replica) GetAppliedPosition() wire.Position { return replica.applied }
 
-// loadArchiveState follows the opening of a checkpoint, whose commands are unknown.
-func (applier *applier) loadArchiveState() {
-	mark := &ArchiveMark{}
-	if encoded, found := applier.store.Get([]byte(ArchiveMarkKey)); found {
+// ReadArchiveMark returns the mark in a key space of group. It reports damage by calling [storage.Fail].
+func ReadArchiveMark(group storage.Group, space statestore.Reader) (mark ArchiveMark) {
+	if encoded, found := space.Get([]byte(ArchiveMarkKey)); found {
 		decoder := wire.NewDecoder(encoded)
 		if mark.Index, mark.CoveredIndex = decoder.ReadInteger(), decoder.ReadInteger(); decoder.Finish() != nil {
-			storage.Fail("%w: archive mark of group %d: %w", storage.ErrCorrupt, applier.group, decoder.Finish())
+			storage.Fail("%w: archive mark of group %d: %w", storage.ErrCorrupt, group, decoder.Finish())
 		}
 	}
-	applier.archive.mark.Store(mark)
+	return mark
+}
+
+// loadArchiveState follows the opening of a checkpoint, whose commands are unknown.
+func (applier *applier) loadArchiveState() {
+	applier.archive.mark.Store(new(ReadArchiveMark(applier.group, applier.store)))
 	applier.archive.barrierIndex.Store(applier.applied.Index)
 }
 

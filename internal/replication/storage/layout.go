@@ -98,6 +98,11 @@ func listGroups(reader statestore.Reader, tag byte) (groupIDs []uint32) {
 	return groupIDs
 }
 
+// ListCheckpointGroups returns the groups that have a checkpoint in reader, in ascending order.
+func ListCheckpointGroups(reader statestore.Reader) []uint32 {
+	return listGroups(reader, tagCheckpoint)
+}
+
 // Group is a group's ID. Its methods read and write that group's records.
 type Group uint32
 

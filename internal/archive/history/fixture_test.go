@@ -38,7 +38,9 @@ type memoryLocation struct {
 	objects map[string][]byte
 	// isDown fails every call. losesWrites acknowledges a write without storing it.
 	isDown, losesWrites bool
-	readCount           int
+	// hiddenText, if set, is in the name of each object that is listed, but that a read does not find.
+	hiddenText string
+	readCount  int
 }
 
 func (location *memoryLocation) PutObject(_ context.Context, name string, data []byte) error {
@@ -57,7 +59,7 @@ func (location *memoryLocation) GetObject(_ context.Context, name string) ([]byt
 	defer location.mutex.Unlock()
 	if location.readCount++; location.isDown {
 		return nil, errInjected
-	} else if data, found := location.objects[name]; found {
+	} else if data, found := location.objects[name]; found && (location.hiddenText == "" || !strings.Contains(name, location.hiddenText)) {
 		return data, nil
 	}
 	return nil, fs.ErrNotExist

@@ -325,9 +325,15 @@ func TestRootWithALostSegmentStaysStoredAfterACopy(t *testing.T) {
 	if err := f.openStore(0).CheckTree(t.Context(), roots, Check{Repairs: true}); !errors.Is(err, ErrLost) {
 		t.Fatalf("the copy's error is %v, expected a loss", err)
 	}
-	_ = f.runSealer()
-	_, err := f.applyToSealing(&statev1.UnsealHistory{Root: roots[0]})
-	testutil.ExpectFailure(t, err != nil, "the root cannot be sealed again: %v", err)
+	if err := f.runSealer(); !errors.Is(err, ErrLost) {
+		t.Errorf("the sealer's error is %v, expected the loss", err)
+	}
+	testutil.Must(f.applyToSealing(&statev1.UnsealHistory{Root: roots[0]}))
+	testutil.RequireNoError(t, f.runSealer())
+	if position := f.getState().Sealed.DroppedPosition; position <= 10 {
+		t.Errorf("dropped_position is %d, expected it past the lost segment", position)
+	}
+	f.compareAnswers()
 }
 
 func TestRarePatientReadsFewObjects(t *testing.T) {

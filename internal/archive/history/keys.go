@@ -24,12 +24,15 @@ func (sealer *Sealer) rememberKeys(ctx context.Context, state *statev1.HistoryPa
 		return false, err
 	}
 	command := &statev1.RememberKeys{FirstPosition: object.FirstPosition, EndPosition: endPosition}
+	// A delegation may have fixed an earlier bound than the current one. The drop of a segment precedes every delegation, and
+	// has put the bound past each of its keys whose time is not after the segment's end.
+	minTimeUnixMs := min(state.Sealed.MinKeyTimeUnixMs, object.EndTimeUnixMs+1)
 	for _, encoded := range records {
 		record, err := decodeRecord(encoded)
 		if err != nil {
 			return false, err
 		}
-		if id := record.Outcome.GetTransaction(); id != nil && !decision.IsKeyOlder(id.Key, state.Sealed.MinKeyTimeUnixMs) {
+		if id := record.Outcome.GetTransaction(); id != nil && !decision.IsKeyOlder(id.Key, minTimeUnixMs) {
 			command.KeyDigests = append(command.KeyDigests, decision.HashTransactionID(id))
 		}
 	}

@@ -127,6 +127,50 @@ func TestLostObjectKeepsNoOtherKeyFromBeingRemembered(t *testing.T) {
 	}
 }
 
+func TestFalseAbsenceOfAnObjectForgetsNoKey(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"segment", "index"} {
+		f := newTwins(t, 1, 2, smallWindow)
+		f.enterVersion(clusterversion.Fourth)
+		openings := append(f.commitKeys(makeKeyWithoutTime), f.commitKeys(makeKeyWithoutTime)...)
+		testutil.RequireNoError(t, f.runSealer())
+		f.enterVersion(clusterversion.Fifth)
+		f.locations[0].hiddenText, f.locations[1].hiddenText = "."+kind+".000000000032.", "."+kind+".000000000032."
+		testutil.RequireErrorText(t, f.runSealer(), "no location has an intact copy")
+		f.locations[0].hiddenText, f.locations[1].hiddenText = "", ""
+		testutil.RequireNoError(t, f.runSealer())
+		f.checkRetries(openings)
+	}
+}
+
+// The key's time is after the delegation's bound, and before the bound at which it is remembered.
+func TestForgottenKeyFromAFastClockStaysRefusedAfterADelegation(t *testing.T) {
+	t.Parallel()
+	f := newTwins(t, 1, 2, smallWindow)
+	f.enterVersion(clusterversion.Fourth)
+	openings := f.commitKeys(func(number int) string { return makeUUIDv7(f.now.Add(time.Hour), number) })
+	testutil.RequireNoError(t, f.runSealer())
+	f.enterVersion(clusterversion.Fifth)
+	f.apply(&statev1.DelegateNames{DecisionGroupCount: 2})
+	dropped := openings[:f.getState().Sealed.DroppedPosition]
+	f.locations[0].hiddenText, f.locations[1].hiddenText = fmt.Sprintf(".segment.%012d.", len(dropped)-2), fmt.Sprintf(".segment.%012d.", len(dropped)-2)
+	f.now = f.now.Add(2 * time.Hour)
+	f.commitKeys(func(number int) string {
+		for variant := number << 8; ; variant++ {
+			if key := makeUUIDv7(f.now, variant); studyspec.GetDecisionGroup(key, 2) == 0 {
+				return key
+			}
+		}
+	})
+	testutil.RequireErrorText(t, f.runSealer(), "no location has an intact copy")
+	if sealed := f.getState().Sealed; !decision.IsKeyOlder(dropped[0].Id.Key, sealed.MinKeyTimeUnixMs) || decision.CountForgottenRecords(sealed) == 0 {
+		t.Fatalf("the sealed history is %v, expected its bound to have passed the forgotten key %s", sealed, dropped[0].Id.Key)
+	}
+	f.locations[0].hiddenText, f.locations[1].hiddenText = "", ""
+	testutil.RequireNoError(t, f.runSealer())
+	f.checkRetries(openings)
+}
+
 func TestKeysWithATimeTakeNoSpace(t *testing.T) {
 	t.Parallel()
 	f := newTwins(t, 1, 2, smallWindow).start()

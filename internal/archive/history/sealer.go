@@ -243,7 +243,8 @@ func (sealer *Sealer) dropRecords(ctx context.Context, state *statev1.HistoryPag
 			break
 		}
 		// Every object on the way to the segment must be intact in the same two locations.
-		object := roots[slices.IndexFunc(roots, isStored)]
+		root := roots[slices.IndexFunc(roots, isStored)]
+		object := root
 		for object.Level > 0 {
 			content, err := store.readRequiredCopies(ctx, object)
 			if err != nil {
@@ -257,6 +258,12 @@ func (sealer *Sealer) dropRecords(ctx context.Context, state *statev1.HistoryPag
 		}
 		if sealer.oldest = object; isInWindow(object) {
 			break
+		}
+		// After its first drop a root cannot be sealed again, so nothing below it may be lost by then.
+		if root.FirstPosition == dropped.EndPosition && root.FirstSequence == dropped.EndSequence {
+			if err := store.CheckTree(ctx, []*statev1.HistoryObject{root}, Check{ReadsAll: true}); err != nil {
+				return hasDropped, err
+			}
 		}
 		content, err := store.readRequiredCopies(ctx, object)
 		if err != nil {

@@ -205,7 +205,7 @@ func (ledger *testLedger) openAttempt() *transaction {
 	return &transaction{subject: decision.MakeAttemptSubject(answer.OpenedAttempt.Attempt), reservation: answer.Reservation}
 }
 
-func (ledger *testLedger) reserveBudget(opened *transaction) {
+func (ledger *testLedger) createHolds(opened *transaction) {
 	for shard := range uint32(layout.ShardCount) {
 		answer := ledger.applyToShard(shard, &statev1.Reserve{
 			Id: &statev1.HoldID{Sequence: opened.reservation.Sequence}, CostUnits: opened.reservation.CostUnits,
@@ -213,6 +213,10 @@ func (ledger *testLedger) reserveBudget(opened *transaction) {
 		})
 		opened.admitted = append(opened.admitted, &statev1.ShardPatients{Shard: shard, PatientSet: answer.AdmittedPatientSet})
 	}
+}
+
+func (ledger *testLedger) reserveBudget(opened *transaction) {
+	ledger.createHolds(opened)
 	ledger.decide(&statev1.Admit{Subject: opened.subject, Admitted: opened.admitted, Final: true})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/catalog"
+	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore/statestoretest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -79,12 +80,13 @@ func TestHoldEndsByWhicheverLogHasItsDecision(t *testing.T) {
 }
 
 func TestDecisionThatTheNewestSnapshotHasDiscardedSettlesItsHold(t *testing.T) {
-	const reservedUnits, chargedUnits = 9000, 4000
+	const chargedUnits = roundUnits - 1000
 	lost := newLedger(t)
-	direct := lost.openTransaction(reservedUnits)
-	lost.reserveBudget(direct)
+	// Only the log has the decision of a round.
+	round := lost.openAttempt()
+	lost.reserveBudget(round)
 	reserved := lost.getCut()
-	lost.commitTransaction(direct, chargedUnits)
+	lost.commitTransaction(round, chargedUnits)
 	lost.settleHolds(0)
 	lost.settleHolds(1)
 	lost.takeLaterSnapshot()
@@ -96,21 +98,43 @@ func TestDecisionThatTheNewestSnapshotHasDiscardedSettlesItsHold(t *testing.T) {
 
 func TestDecisionThatOnlyASnapshotsRecordHasSettlesItsHold(t *testing.T) {
 	const reservedUnits, chargedUnits = 9000, 4000
-	lost := newLedger(t)
-	direct := lost.openTransaction(reservedUnits)
-	lost.reserveBudget(direct)
-	reserved := lost.getCut()
-	lost.commitTransaction(direct, chargedUnits)
-	lost.settleHolds(0)
-	lost.settleHolds(1)
-	lost.takeLaterSnapshot()
-	// The log after the decision group's older snapshot ends before the commit too.
-	restored, _ := lost.restore(lost.getCut().replaceEnd(shardIDs[1], reserved).replaceEnd(decisionID, reserved))
-	units := restored.getUsedUnits(1, 0)
-	if units < chargedUnits+shareUnits {
-		t.Fatalf("the patient has used %d units, expected at least %d and the share", units, chargedUnits)
+	commit := func(direct *transaction, uncharged ...patient.Index) *statev1.Commit {
+		return &statev1.Commit{Subject: direct.subject, CostUnits: []uint64{chargedUnits}, UnchargedPatientSet: patient.EncodeSet(patient.NewSet(uncharged...))}
 	}
-	testutil.ExpectFailure(t, units > chargedUnits+shareUnits, "the patient has used %d units, expected %d and the share", units, chargedUnits)
+	for name, testCase := range map[string]struct {
+		admittedShardCount int
+		makeEnd            func(*transaction) proto.Message
+		expectedUnits      [2]uint64
+	}{
+		"commit": {2, func(direct *transaction) proto.Message { return commit(direct) }, [2]uint64{chargedUnits, chargedUnits}},
+		"uncharged patient": {
+			2, func(direct *transaction) proto.Message { return commit(direct, patient.MakeIndex(0, 0)) }, [2]uint64{0, chargedUnits},
+		},
+		"late shard": {1, func(direct *transaction) proto.Message { return commit(direct) }, [2]uint64{chargedUnits, 0}},
+		"release":    {2, func(direct *transaction) proto.Message { return &statev1.Abort{Subject: direct.subject} }, [2]uint64{}},
+		"expiry":     {2, func(*transaction) proto.Message { return &statev1.AdvanceClock{NowMs: 5000} }, [2]uint64{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost := newLedger(t)
+			direct := lost.openTransaction(reservedUnits)
+			lost.createHolds(direct)
+			lost.decide(&statev1.Admit{Subject: direct.subject, Admitted: direct.admitted[:testCase.admittedShardCount], Final: true})
+			lost.decide(&statev1.AdvanceClock{NowMs: 1})
+			// Every log ends here, also that after the decision group's older snapshot.
+			reserved := lost.getCut()
+			lost.decide(testCase.makeEnd(direct))
+			lost.settleHolds(0)
+			lost.settleHolds(1)
+			lost.takeLaterSnapshot()
+			restored, _ := lost.restore(reserved)
+			for shard, expected := range testCase.expectedUnits {
+				if trueUnits, units := lost.getUsedUnits(uint32(shard), 0), restored.getUsedUnits(uint32(shard), 0); trueUnits != expected || units != expected+shareUnits {
+					t.Errorf("the patient of shard %d had used %d units, and has used %d, expected %d and then also the share", shard, trueUnits, units, expected)
+				}
+			}
+			restored.checkContinues()
+		})
+	}
 }
 
 // The lost ledger follows the archive's rules: a round's opening and holds are archived before its commit, and a shard's

@@ -78,10 +78,42 @@ func (recovery *Recovery) keepModel(study *statev1.StudyRecord, model *statev1.M
 	}
 }
 
-// FindDecision returns nil if the replayed log has no decision on a hold that the replayed shard has. It must precede the
-// RestoreGroup command.
+// FindDecision returns nil if neither the replayed log nor the records have the decision on a hold that the replayed shard has.
+// It must precede the RestoreGroup command.
 func (recovery *Recovery) FindDecision(shard uint32, sequence uint64) *statev1.ShardDecision {
-	return cmp.Or(recovery.confirmed[shard].findDecision(sequence), recovery.group.queues[shard].findDecision(sequence))
+	if queued := cmp.Or(recovery.confirmed[shard].findDecision(sequence), recovery.group.queues[shard].findDecision(sequence)); queued != nil {
+		return queued
+	}
+	return recovery.group.rebuildDecision(shard, sequence)
+}
+
+// rebuildDecision returns what [Group.recordDecision] has queued for a direct transaction, or nil unless the group has its
+// access and audit records. A round has no access record, and its audit record has only a hash of the uncharged patients.
+func (group *Group) rebuildDecision(shard uint32, sequence uint64) *statev1.ShardDecision {
+	var access statev1.TransactionAccessRecord
+	encoded, found := group.store.Get(makeAccessKey(sequence))
+	if !found || access.UnmarshalVT(encoded) != nil || access.HistoryPosition < group.sealed.DroppedPosition {
+		return nil
+	}
+	outcome, admitted := group.decodeRecord(group.readRecord(access.HistoryPosition)).Outcome, patient.OpenPackedSet(access.AdmittedPatientSet)
+	decision := &statev1.ShardDecision{Sequence: sequence}
+	if !IsCharged(outcome.State) {
+		return decision
+	} else if admitted.CountMembers() != outcome.AdmittedCount {
+		// A shard's set was admitted by its hash.
+		return nil
+	}
+	for admittedShard := range admitted.SplitByShard() {
+		if admittedShard == shard {
+			decision.CostUnits = outcome.CostUnits
+		}
+	}
+	for unchargedShard, uncharged := range patient.OpenPackedSet(access.UnchargedPatientSet).SplitByShard() {
+		if unchargedShard == shard {
+			decision.UnchargedPatientSet = uncharged.Encode()
+		}
+	}
+	return decision
 }
 
 // HasDecisionsFrom reports whether the replay has seen every decision from position on in the shard's queue. If not, the

@@ -89,8 +89,8 @@ type RenewLeaseRequest struct {
 	// Studies that the caller cannot advance. Each moves to another aggregator,
 	// if there is one. Needs cluster version 3.
 	StalledStudies []string `protobuf:"bytes,8,rep,name=stalled_studies,json=stalledStudies,proto3" json:"stalled_studies,omitempty"`
-	// Peers whose process the caller has seen exit. Their leases end at once.
-	// Needs cluster version 4.
+	// Peers whose address has refused the caller. Their leases end unless they
+	// are renewed within 600 ms, and at once at cluster version 4, which it needs.
 	StoppedIncarnations []uint64 `protobuf:"fixed64,9,rep,packed,name=stopped_incarnations,json=stoppedIncarnations,proto3" json:"stopped_incarnations,omitempty"`
 	// A study has lacked clients at the caller, and no client has called it
 	// since. It gets a study without an aggregator only if no other can. Needs

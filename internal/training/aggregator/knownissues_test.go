@@ -2,8 +2,6 @@ package aggregator
 
 import (
 	"context"
-	"net"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,25 +11,6 @@ import (
 )
 
 // Each test in this file shows an open bug, and is expected to fail.
-
-func TestLossOfTheOwnNetworkStopsNoPeer(t *testing.T) {
-	var incarnations []uint64
-	synctest.Test(t, func(t *testing.T) {
-		watcher, peers, startTime := newPeerWatcher(nil), []*pomonav1.LeasePeer{{Incarnation: 7}}, time.Now()
-		watcher.dial = func(context.Context, *pomonav1.LeasePeer) (net.Conn, error) {
-			if time.Since(startTime) > 0 {
-				return nil, &net.OpError{Op: "dial", Err: syscall.ENETUNREACH}
-			}
-			conn, peerConn := net.Pipe()
-			return conn, peerConn.Close()
-		}
-		watcher.watchPeers(t.Context(), peers)
-		time.Sleep(leaseDuration)
-		incarnations, _ = watcher.listStopped(peers, startTime)
-		watcher.watches.Wait()
-	})
-	testutil.ExpectFailure(t, len(incarnations) > 0, "the incarnations %v count as stopped", incarnations)
-}
 
 // findStallDelay calls advanceSecond until the runner's study is reported, and returns how long that took, or maxStallTimeout.
 func findStallDelay(t *testing.T, advanceSecond func(*testing.T, *studyRunner)) (delay time.Duration) {

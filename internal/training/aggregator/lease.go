@@ -21,8 +21,8 @@ const (
 // lease keeps one runner for each study that one decision group has assigned to this process.
 //
 // No promise depends on this process's view of the lease: the decision group refuses the calls of
-// an attempt that it has ended. So a failed renewal stops no runner. The group's clock stands still
-// while it has no leader, and the attempts in progress may yet commit.
+// an attempt that it has ended. So a failed renewal stops no runner. A renewal that waits
+// for an outage of the group to end can precede the expiry, and the attempts in progress may yet commit.
 type lease struct {
 	aggregator    *aggregator
 	set           *leaseSet
@@ -155,8 +155,8 @@ func (lease *lease) sendRenewal(ctx context.Context, mode pomonav1.LeaseMode) (*
 	})
 }
 
-// listStoppedPeers omits a peer that a successful renewal has already reported. So a live peer that this process can no longer
-// reach loses its lease only once.
+// listStoppedPeers omits a peer that a successful renewal has already reported. So the lease of a live peer that this process
+// can no longer reach is shortened only once.
 func (lease *lease) listStoppedPeers() (incarnations []uint64, peerStopped <-chan struct{}) {
 	return lease.aggregator.peers.listStopped(lease.peers, lease.lastRenewalTime)
 }

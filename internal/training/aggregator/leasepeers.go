@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -28,8 +29,8 @@ const (
 // peerWatcher notices that another aggregator's process has exited, so that its leases end long before they would expire.
 //
 // A peer counts as stopped if it has accepted a connection, and its address now refuses one. Silence proves nothing, and
-// neither does a peer that was never reachable; their leases expire. A wrong verdict costs the peer's undecided attempts,
-// and no promise, because the decision group orders it against every commit.
+// neither does a peer that was never reachable; their leases expire. A wrong verdict costs nothing, because the decision
+// group waits for the peer's next renewal.
 //
 // Aggregators watch each other, and the ledger does not, because a site's leader and aggregators fail together, and a new
 // leader has no connection that it could have seen close. It is safe for concurrent use.
@@ -98,8 +99,8 @@ func (watcher *peerWatcher) watchPeer(ctx context.Context, peer *pomonav1.LeaseP
 			// The refusal may have come from a proxy that was restarting.
 			watcher.setStopTime(watched, time.Time{})
 			waitForClose(ctx, conn)
-		case wasConnected && ctx.Err() == nil && isRefusal(err):
-			slog.Warn("another aggregator has exited, so its leases end", "aggregator", peer.GetName(), "error", err)
+		case wasConnected && ctx.Err() == nil && errors.Is(err, syscall.ECONNREFUSED):
+			slog.Warn("another aggregator refuses connections, so its leases end unless it renews them", "aggregator", peer.GetName(), "error", err)
 			wasConnected = false
 			watcher.setStopTime(watched, time.Now())
 		}
@@ -127,14 +128,6 @@ func (watcher *peerWatcher) setStopTime(watched *watchedPeer, stopTime time.Time
 		close(watcher.stopped)
 		watcher.stopped = make(chan struct{})
 	}
-}
-
-// isRefusal reports whether a dial's error shows that nothing listens at the address. A proxy reports that in its own words,
-// so every prompt failure before the handshake counts, except one of the name's lookup.
-func isRefusal(err error) bool {
-	_, isLookupError := errors.AsType[*net.DNSError](err)
-	networkErr, isNetworkError := errors.AsType[net.Error](err)
-	return !isLookupError && !errors.Is(err, transport.ErrHandshake) && (!isNetworkError || !networkErr.Timeout())
 }
 
 // waitForClose closes conn once the peer has, ctx has ended, or peerConnectionLifetime has passed.

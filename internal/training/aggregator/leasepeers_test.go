@@ -16,6 +16,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 )
 
@@ -28,11 +29,13 @@ func TestPeerCountsAsStoppedOnlyWhenARefusalFollowsAConnection(t *testing.T) {
 	}{
 		"exit":                    {[]error{nil, refusal}, true},
 		"exit during a handshake": {[]error{nil, handshakeErr, refusal}, true},
-		"exit behind a proxy":     {[]error{nil, errors.New("CONNECT status is 502 Bad Gateway")}, true},
+		"exit behind a proxy":     {[]error{nil, fmt.Errorf("CONNECT status is 502 Bad Gateway: %w", syscall.ECONNREFUSED)}, true},
 		"firewall":                {[]error{refusal}, false},
 		"closed idle connections": {[]error{nil}, false},
 		"partition":               {[]error{nil, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}}, false},
 		"partition after a proxy": {[]error{nil, context.DeadlineExceeded}, false},
+		"loss of the own network": {[]error{nil, &net.OpError{Op: "dial", Err: syscall.ENETUNREACH}}, false},
+		"no file descriptor":      {[]error{nil, &net.OpError{Op: "dial", Err: syscall.EMFILE}}, false},
 		"overload":                {[]error{nil, handshakeErr}, false},
 		"failed name server":      {[]error{nil, &net.DNSError{}}, false},
 		"restarted proxy":         {[]error{nil, refusal, nil}, false},
@@ -62,18 +65,34 @@ func TestPeerCountsAsStoppedOnlyWhenARefusalFollowsAConnection(t *testing.T) {
 	}
 }
 
-// The first aggregator keeps renewing its leases, so only its closed port can end the attempt.
-func TestClosedPortEndsALeaseBeforeItExpires(t *testing.T) {
+// reportingLedger passes on the incarnations that each successful renewal has reported as stopped.
+type reportingLedger struct {
+	pomonav1connect.LedgerServiceClient
+	reports chan []uint64
+}
+
+func (ledger reportingLedger) RenewLease(ctx context.Context, request *pomonav1.RenewLeaseRequest) (*pomonav1.RenewLeaseResponse, error) {
+	response, err := ledger.LedgerServiceClient.RenewLease(ctx, request)
+	if err == nil && len(request.GetStoppedIncarnations()) > 0 {
+		select {
+		case ledger.reports <- request.GetStoppedIncarnations():
+		case <-ctx.Done():
+		}
+	}
+	return response, err
+}
+
+// TestReportedLeaseEndsOnlyWithoutARenewal, of the decision group, has the report's effect.
+func TestClosedPortIsReportedToTheLedger(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	cluster.startAggregator(t, "first", nil)
-	study := cluster.createStudy(t, "moved", threeHospitals, smallParameterCount, nil)
-	interrupted := study.waitForAttempt(nil)
-	study.joinClients(interrupted, study.clients)
+	var firstIncarnation uint64
+	cluster.startAggregator(t, "first", func(started *aggregator) { firstIncarnation = started.incarnation })
 
 	var isClosed atomic.Bool
-	conns, connections := make(chan net.Conn, 1), sync.Once{}
+	conns, connections, reports := make(chan net.Conn, 1), sync.Once{}, make(chan []uint64, 1)
 	cluster.startAggregator(t, "second", func(started *aggregator) {
+		started.ledger = reportingLedger{started.ledger, reports}
 		dial := started.peers.dial
 		started.peers.dial = func(ctx context.Context, peer *pomonav1.LeasePeer) (net.Conn, error) {
 			if isClosed.Load() {
@@ -89,8 +108,7 @@ func TestClosedPortEndsALeaseBeforeItExpires(t *testing.T) {
 	conn := <-conns
 	isClosed.Store(true)
 	_ = conn.Close()
-	study.waitForOutcome(interrupted.GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED)
-	if reason := study.listAttempts()[0].GetReason(); reason != "the aggregator's process exited" {
-		t.Errorf("the attempt has reason %q, expected the exit of its aggregator", reason)
+	if incarnations := <-reports; !slices.Equal(incarnations, []uint64{firstIncarnation}) {
+		t.Errorf("stopped_incarnations is %v, expected only %d", incarnations, firstIncarnation)
 	}
 }

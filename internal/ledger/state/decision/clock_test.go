@@ -59,3 +59,41 @@ func TestEachRenewalExtendsTheLease(t *testing.T) {
 		}
 	}
 }
+
+// newLeasedGroup returns a group at 1 ms, whose leases of the incarnations 1 and 2 have started then.
+func newLeasedGroup(t *testing.T, version uint32) *testGroup {
+	group := newTestGroup(t)
+	versioned.WriteVersion(group.store, version)
+	group.mustApply(makeRenewal(1, 0))
+	group.mustApply(makeRenewal(2, 0))
+	group.mustApply(&statev1.AdvanceClock{NowMs: 1})
+	return group
+}
+
+func TestReportedLeaseEndsOnlyWithoutARenewal(t *testing.T) {
+	const reportedID, nextStepMs = 2, 3_000
+	for name, testCase := range map[string]struct {
+		version          uint32
+		reporterID       uint64
+		isRenewed        bool
+		expectedExpiryMs uint64
+	}{
+		"exit":                      {clusterversion.Fifth, 1, false, nextStepMs + reportedLeaseMs},
+		"firewall":                  {clusterversion.Fifth, 1, true, nextStepMs + LeaseDurationMs},
+		"reporter without a lease":  {clusterversion.Fifth, 3, false, 1 + LeaseDurationMs},
+		"exit at cluster version 4": {clusterversion.Fourth, 1, false, 0},
+	} {
+		group, report := newLeasedGroup(t, testCase.version), makeRenewal(testCase.reporterID, 0)
+		report.Request.StoppedIncarnations = []uint64{reportedID}
+		group.mustApply(report)
+		if testCase.isRenewed {
+			group.mustApply(makeRenewal(reportedID, 0))
+		}
+		for nowMs := uint64(nextStepMs); nowMs <= nextStepMs+LeaseDurationMs; nowMs++ {
+			group.mustApply(&statev1.AdvanceClock{NowMs: nowMs})
+			if hasEnded := group.leases.Get(reportedID) == nil; hasEnded != (nowMs >= testCase.expectedExpiryMs) {
+				t.Fatalf("%s: hasEnded is %t at %d ms, expected expiry at %d ms", name, hasEnded, nowMs, testCase.expectedExpiryMs)
+			}
+		}
+	}
+}

@@ -16,6 +16,8 @@ import (
 const (
 	// LeaseDurationMs is how long a lease lasts after its last renewal.
 	LeaseDurationMs = 5_000
+	// reportedLeaseMs is what remains of a lease that a peer reports as stopped. It exceeds the interval of renewals.
+	reportedLeaseMs = 600
 
 	maxLeaseCount = 4096
 	// maxSpareLeaseCount bounds the leases that cover no study, so that renewals
@@ -72,8 +74,15 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 		}
 	}
 	for _, stopped := range request.StoppedIncarnations {
-		if stopped != incarnation && group.leases.Get(stopped) != nil {
+		switch reported := group.leases.Get(stopped); {
+		case stopped == incarnation || reported == nil:
+		case !group.hasFifthVersion():
 			group.endLease(stopped, stateExpired, "the aggregator's process exited")
+		case lease != nil && reported.DeadlineMs > group.nowMs+reportedLeaseMs:
+			// A refused connection may come from a firewall, or from the caller's own network, which is likely if the caller's
+			// lease had expired. So the peer's next renewal overrules the report.
+			reported.DeadlineMs, reported.AwaitsClock = group.nowMs+reportedLeaseMs, true
+			group.leases.Set(stopped, reported)
 		}
 	}
 	group.moveStalledStudies(incarnation, request.StalledStudies)

@@ -71,6 +71,13 @@ type leaseHolder struct {
 	endTenure context.CancelFunc
 	// failureCount counts the consecutive polls that have not reached address.
 	failureCount atomic.Int32
+	// lastPollTime is when the latest poll ended, or before the first when the ledger named address.
+	lastPollTime atomic.Pointer[time.Time]
+}
+
+// mayBeSilent reports whether the latest poll has failed, or is too old to show that the holder still answers.
+func (holder *leaseHolder) mayBeSilent() bool {
+	return holder.failureCount.Load() > 0 || time.Since(*holder.lastPollTime.Load()) > watchFailureTimeout
 }
 
 // announcement is one attempt, with the results that a site's agents share.
@@ -188,6 +195,9 @@ func (feed *feed) pollHolder(ctx context.Context, known *announcement) error {
 		request.After = known.GetAttempt()
 	}
 	response, relay, err := feed.sendPoll(ctx, holder, request)
+	if err != nil && holder.tenure.Err() != nil && ctx.Err() == nil {
+		return feed.pollHolder(ctx, known)
+	}
 	if err == nil && response.GetAnnouncement() != nil {
 		return feed.addAnnouncement(response.GetAnnouncement(), holder, relay)
 	}
@@ -202,7 +212,7 @@ func (feed *feed) pollHolder(ctx context.Context, known *announcement) error {
 	return err
 }
 
-// sendPoll makes one long poll, and also returns the relay that answered it, if any.
+// sendPoll makes one long poll, which ends with holder's tenure, and also returns the relay that answered it, if any.
 func (feed *feed) sendPoll(
 	ctx context.Context, holder *leaseHolder, request *pomonav1.AwaitAttemptRequest,
 ) (response *pomonav1.AwaitAttemptResponse, relay *relaySession, err error) {
@@ -211,7 +221,14 @@ func (feed *feed) sendPoll(
 			return nil, nil, err
 		}
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(holder.tenure, cancel)()
+	if holder.mayBeSilent() {
+		defer feed.startLookups(ctx)()
+	}
 	defer func() {
+		holder.lastPollTime.Store(new(time.Now()))
 		if err == nil || apierror.GetDetail(err) != nil {
 			holder.failureCount.Store(0)
 		} else if ctx.Err() == nil {
@@ -229,10 +246,31 @@ func (feed *feed) sendPoll(
 		if !needsFallback(ctx, err) {
 			return response, relay, err
 		}
+		defer feed.startLookups(ctx)()
 	}
 	ctx, service := feed.site.watch.bindService(ctx, holder.address)
 	response, err = service.AwaitAttempt(ctx, request)
 	return response, nil, err
+}
+
+// startLookups follows the lease beside a poll, for as long as a poll of a silent holder takes to fail. A hospital that looked up
+// the successor only between polls would find it up to that much later than others, and miss the retry's join window.
+func (feed *feed) startLookups(ctx context.Context) (stopLookups func()) {
+	ctx, cancel := context.WithTimeout(ctx, watchFailureTimeout)
+	var lookups sync.WaitGroup
+	lookups.Go(func() {
+		// A poll at the start of a slot has its answer by then, and costs the ledger nothing.
+		_ = transport.Sleep(ctx, locateInterval)
+		for ctx.Err() == nil {
+			if location, err := feed.site.locateStudy(ctx, feed.study.Name); err == nil {
+				feed.setHolder(location)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		lookups.Wait()
+	}
 }
 
 func (feed *feed) findHolder(ctx context.Context) (*leaseHolder, error) {
@@ -262,6 +300,7 @@ func (feed *feed) setHolder(location *pomonav1.StudyLocation) *leaseHolder {
 			time.AfterFunc(lateCallTimeout, feed.holder.endTenure)
 		}
 		feed.holder = &leaseHolder{address: address}
+		feed.holder.lastPollTime.Store(new(time.Now()))
 		feed.holder.tenure, feed.holder.endTenure = context.WithCancel(context.Background())
 	}
 	feed.needsLookup = checkServed(location) != nil

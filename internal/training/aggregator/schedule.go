@@ -97,19 +97,21 @@ func (schedule schedule) planAttempt(now time.Time, chargedSlot uint64) (plan, t
 	if sinceSlotStart > schedule.joinTimeout/2 {
 		windowStart = now
 	}
-	latestUploadDeadline := slotStart.Add(max(schedule.period/10*9, schedule.uploadTimeout))
+	// The last tenth of the period is for the release. Only an attempt that would otherwise lack training time uses it.
+	timelyUploadDeadline := slotStart.Add(max(schedule.period/10*9, schedule.uploadTimeout))
 	planned := plan{
 		slot:                 slot,
 		scheduledStart:       slotStart,
 		joinDeadline:         windowStart.Add(schedule.joinTimeout),
-		uploadDeadline:       findEarlier(windowStart.Add(schedule.uploadTimeout), latestUploadDeadline),
-		latestUploadDeadline: latestUploadDeadline,
+		uploadDeadline:       findEarlier(windowStart.Add(schedule.uploadTimeout), timelyUploadDeadline),
+		latestUploadDeadline: slotStart.Add(max(schedule.period, schedule.uploadTimeout)),
 		nextSlotStart:        slotStart.Add(schedule.period),
 	}
 	// A late attempt gives up as much as half of its join window too, so that a failure near the usual upload deadline still
 	// leaves time for a retry. Its clients are already waiting.
 	if shortfall := schedule.getMinTrainingTime() - planned.uploadDeadline.Sub(planned.joinDeadline); shortfall > 0 && windowStart != slotStart {
 		planned.joinDeadline = planned.joinDeadline.Add(-min(shortfall, schedule.joinTimeout/2))
+		planned.uploadDeadline = schedule.computeUploadDeadline(planned, planned.joinDeadline)
 	}
 	// The next slot can be the charged one if the previous lease holder's clock was ahead. After
 	// alignSlots, no later one can.

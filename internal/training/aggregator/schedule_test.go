@@ -42,8 +42,10 @@ func TestPlanAttempt(t *testing.T) {
 		{name: "retry with full windows", now: 63, expectedSlot: 3, expectedJoin: 66, expectedUpload: 81},
 		{name: "retry with a cut upload window", now: 72, expectedSlot: 3, expectedJoin: 75, expectedUpload: 87},
 		{name: "last retry with a full join window", now: 76.5, expectedSlot: 3, expectedJoin: 79.5, expectedUpload: 87},
-		{name: "last retry", now: 78, expectedSlot: 3, expectedJoin: 79.5, expectedUpload: 87},
-		{name: "too late for a retry", now: 78.5, expectedDelay: 11500 * time.Millisecond},
+		{name: "last retry that leaves time for the release", now: 78, expectedSlot: 3, expectedJoin: 79.5, expectedUpload: 87},
+		{name: "retry that needs that time", now: 78.5, expectedSlot: 3, expectedJoin: 80, expectedUpload: 87.5},
+		{name: "last retry", now: 81, expectedSlot: 3, expectedJoin: 82.5, expectedUpload: 90},
+		{name: "too late for a retry", now: 81.5, expectedDelay: 8500 * time.Millisecond},
 		{name: "slot is charged", now: 62, chargedSlot: 3, expectedDelay: 28 * time.Second},
 		{name: "previous holder's clock was ahead", now: 62, chargedSlot: 4, expectedDelay: 28 * time.Second},
 		{name: "previous holder's clock jumped", now: 60, chargedSlot: 900, expectedSlot: 3, expectedJoin: 63, expectedUpload: 78},
@@ -73,7 +75,7 @@ func TestPlanAttemptWithoutPeriod(t *testing.T) {
 
 func TestSlowReservationExtendsUploadsWithinSlot(t *testing.T) {
 	planned, _ := testSchedule.planAttempt(getScheduleTime(0), 0)
-	for admissionTime, expected := range map[float64]float64{3: 18, 10.5: 18, 12: 19.5, 25: 27} {
+	for admissionTime, expected := range map[float64]float64{3: 18, 10.5: 18, 12: 19.5, 25: 30} {
 		if deadline := testSchedule.computeUploadDeadline(
 			planned, getScheduleTime(admissionTime),
 		); !deadline.Equal(getScheduleTime(expected)) {

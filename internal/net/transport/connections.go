@@ -39,8 +39,8 @@ type tenant struct {
 	name string
 	// conns holds *peerConn values. The connTable's mutex guards it.
 	conns list.List
-	// callBytes is the tenant's part of loadLimiter.callBytes.
-	callBytes atomic.Int64
+	// These are the tenant's parts of loadLimiter's fields.
+	callBytes, pollBytes atomic.Int64
 }
 
 // connTable bounds the connections of a server. It is safe for concurrent use.

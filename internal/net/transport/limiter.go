@@ -44,8 +44,10 @@ type loadLimiter struct {
 	conns        connTable
 	maxCallBytes int64
 	callBytes    atomic.Int64
-	refusals     *shedding.Log
-	logger       *slog.Logger
+	// pollBytes is the pool of ReserveLongPoll.
+	pollBytes atomic.Int64
+	refusals  *shedding.Log
+	logger    *slog.Logger
 	// recoveryTimer is stopped until the first refusal.
 	recoveryTimer *time.Timer
 }

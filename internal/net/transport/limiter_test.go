@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +19,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/identity/identitytest"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/ops/loglimit"
-	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 const awaitProcedure = pomonav1connect.AggregatorServiceAwaitAttemptProcedure
@@ -31,6 +31,8 @@ type blockingServer struct {
 	finishCalls func()
 	// procedure is that of the next call.
 	procedure string
+	// idleTime is that of the next call of awaitProcedure.
+	idleTime atomic.Int64
 }
 
 func startBlockingServer(t *testing.T, options ServerOptions) *blockingServer {
@@ -40,7 +42,15 @@ func startBlockingServer(t *testing.T, options ServerOptions) *blockingServer {
 	server.deployment, server.procedure = identitytest.NewDeployment(t, identity.DeploymentOptions{}), "/TestService/Block"
 	options.Identity = identitytest.IssueIdentity(t, server.deployment, "ledger/1")
 	options.Permissions = Permissions{server.procedure: identity.ListRoles(), awaitProcedure: identity.ListRoles()}
-	options.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	options.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == awaitProcedure {
+			releasePoll, err := ReserveLongPoll(request.Context(), awaitProcedure, time.Duration(server.idleTime.Load()))
+			if err != nil {
+				WriteError(writer, request, err)
+				return
+			}
+			defer releasePoll()
+		}
 		server.admissions <- nil
 		<-finished
 	})
@@ -119,18 +129,26 @@ func TestCallMemoryIsBoundedAndSharedFairly(t *testing.T) {
 	server.waitForAdmission(t, "client/hospital-0/a", 20*callBytes-callOverheadBytes)
 }
 
-// This test shows an open bug, and is expected to fail: long polls count against the same limit as the calls of an attempt.
 func TestLongPollsLeaveRoomForOtherCalls(t *testing.T) {
-	const maxCallCount = 10
-	server := startBlockingServer(t, ServerOptions{MaxCallBytes: maxCallCount * callOverheadBytes})
+	const principal, resource = "client/hospital-0/a", pomonav1.Resource_RESOURCE_MEMORY
+	server := startBlockingServer(t, ServerOptions{MaxCallBytes: 10 * callOverheadBytes})
 	otherProcedure := server.procedure
 	server.procedure = awaitProcedure
-	for range maxCallCount {
-		_ = server.startCall(t, "client/hospital-0/a", 0)
+	server.idleTime.Store(int64(time.Hour))
+	server.checkAdmittedCount(t, principal, 0, 4, resource)
+	if err := server.startCall(t, principal, 0); apierror.GetRetryDelay(err) != time.Hour || len(server.limiter.refusals.ListShedWork()) > 0 {
+		t.Errorf("an idle poll has error %v, expected a retry delay of 1h and no shed work", err)
 	}
+	server.idleTime.Store(0)
+	server.checkAdmittedCount(t, principal, 0, 4, resource)
 	server.procedure = otherProcedure
-	err := server.startCall(t, "client/hospital-0/a", 0)
-	testutil.ExpectFailure(t, apierror.GetDetail(err).GetResource() == pomonav1.Resource_RESOURCE_MEMORY, "the call has error %v", err)
+	// A refused poll counts as a call until its response has been sent.
+	for range 7 {
+		server.waitForAdmission(t, principal, 0)
+	}
+	server.finishCalls()
+	server.procedure = awaitProcedure
+	server.waitForAdmission(t, principal, 0)
 }
 
 func TestStalledHandshakesNeitherExcludeCallersNorFloodTheLog(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -58,6 +59,11 @@ func (aggregator *aggregator) AwaitModel(
 	if err != nil {
 		return nil, err
 	}
+	releasePoll, err := transport.ReserveLongPoll(ctx, pomonav1connect.AggregatorServiceAwaitModelProcedure, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer releasePoll()
 	return runner.waitForModel(ctx, request)
 }
 

@@ -84,8 +84,26 @@ func (aggregator *aggregator) AwaitAttempt(
 		if response.Announcement != nil || ctx.Err() != nil {
 			return response, nil
 		}
-		runner.broadcaster.waitForChange(ctx, changed)
+		if err := runner.holdPoll(ctx, changed); err != nil {
+			return nil, err
+		}
 	}
+}
+
+// holdPoll waits until changed is closed or ctx ends, unless the server has no memory for another long poll.
+func (runner *studyRunner) holdPoll(ctx context.Context, changed <-chan struct{}) error {
+	var idleTime time.Duration
+	if nextAttemptTime := runner.nextAttemptTime.Load(); nextAttemptTime != nil {
+		idleTime = min(time.Until(*nextAttemptTime)-pollReturnTime, maxScheduleSleep)
+	}
+	releasePoll, err := transport.ReserveLongPoll(ctx, pomonav1connect.AggregatorServiceAwaitAttemptProcedure, idleTime)
+	if err != nil {
+		runner.broadcaster.recordRefusedClient()
+		return err
+	}
+	defer releasePoll()
+	runner.broadcaster.waitForChange(ctx, changed)
+	return nil
 }
 
 // GetClientKeys implements pomonav1connect.AggregatorServiceHandler.

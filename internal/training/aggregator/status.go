@@ -8,6 +8,9 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 )
 
+// pollReturnTime bounds the time that a client adds to a refused poll's retry delay: its backoff, and a lookup of the holder.
+const pollReturnTime = 1500 * time.Millisecond
+
 // studyStatus is what a study's runner publishes to the clients' requests.
 type studyStatus struct {
 	state pomonav1.StudyState
@@ -33,6 +36,8 @@ type statusBroadcaster struct {
 	// changed is closed and replaced when status changes.
 	changed     chan struct{}
 	waiterCount int
+	// refusalTime is when a client's poll was last refused.
+	refusalTime time.Time
 }
 
 func newStatusBroadcaster() *statusBroadcaster {
@@ -68,13 +73,25 @@ func (broadcaster *statusBroadcaster) setLeaseConfirmed(isConfirmed bool) {
 func (broadcaster *statusBroadcaster) waitForChange(ctx context.Context, changed <-chan struct{}) {
 	broadcaster.addWaiters(1)
 	defer broadcaster.addWaiters(-1)
-	select {
-	case broadcaster.waiterArrived <- struct{}{}:
-	default:
-	}
+	broadcaster.signalWaiter()
 	select {
 	case <-changed:
 	case <-ctx.Done():
+	}
+}
+
+// recordRefusedClient counts a client as waiting for pollReturnTime. Its next poll needs no memory if an attempt is open by then.
+func (broadcaster *statusBroadcaster) recordRefusedClient() {
+	broadcaster.mutex.Lock()
+	defer broadcaster.mutex.Unlock()
+	broadcaster.refusalTime = time.Now()
+	broadcaster.signalWaiter()
+}
+
+func (broadcaster *statusBroadcaster) signalWaiter() {
+	select {
+	case broadcaster.waiterArrived <- struct{}{}:
+	default:
 	}
 }
 
@@ -85,9 +102,15 @@ func (broadcaster *statusBroadcaster) addWaiters(delta int) (waiterCount int) {
 	return broadcaster.waiterCount
 }
 
-// waitForClient returns once some client is in waitForChange.
+func (broadcaster *statusBroadcaster) hasClient() bool {
+	broadcaster.mutex.Lock()
+	defer broadcaster.mutex.Unlock()
+	return broadcaster.waiterCount > 0 || time.Since(broadcaster.refusalTime) < pollReturnTime
+}
+
+// waitForClient returns once some client is in waitForChange, or has just been refused.
 func (broadcaster *statusBroadcaster) waitForClient(ctx context.Context) error {
-	for ctx.Err() == nil && broadcaster.addWaiters(0) == 0 {
+	for ctx.Err() == nil && !broadcaster.hasClient() {
 		select {
 		case <-broadcaster.waiterArrived:
 		case <-ctx.Done():

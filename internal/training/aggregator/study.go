@@ -48,6 +48,8 @@ type studyRunner struct {
 	isReleaseDelayed atomic.Bool
 	// probeAddresses is from the latest renewal, for the announcements. It may be nil.
 	probeAddresses atomic.Pointer[[]string]
+	// nextAttemptTime is a time before which no attempt opens. It may be nil.
+	nextAttemptTime atomic.Pointer[time.Time]
 
 	// Only runStudy's goroutine uses the fields below.
 
@@ -165,6 +167,9 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if err := runner.loadDefinition(study); err != nil {
 		return err
 	}
+	now := time.Now()
+	_, attemptDelay := runner.definition.schedule.planAttempt(now, study.GetChargedSlot())
+	runner.nextAttemptTime.Store(new(now.Add(attemptDelay)))
 	if runner.reserveModelMemory() || study.GetReleasePending() {
 		if err := runner.loadModel(idleCtx, study.GetLatestVersion()); err != nil {
 			return err

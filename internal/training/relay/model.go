@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/flight"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -218,6 +219,11 @@ func (relay *relay) AwaitModel(
 		return nil, apierror.New(apierror.Stale,
 			"min_version is %d, expected the round of the relay's latest attempt", request.GetMinVersion())
 	}
+	releasePoll, err := transport.ReserveLongPoll(ctx, pomonav1connect.AggregatorServiceAwaitModelProcedure, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer releasePoll()
 	return latest.release.JoinCall(ctx, func(ctx context.Context) (*pomonav1.AwaitModelResponse, error) {
 		response, err := holder.service.AwaitModel(ctx, request)
 		study.mutex.Lock()

@@ -67,9 +67,14 @@ func (relay *relay) AwaitAttempt(ctx context.Context, request *pomonav1.AwaitAtt
 				StudyState:   pomonav1.StudyState_STUDY_STATE_RUNNING,
 			}, nil
 		}
+		releasePoll, err := transport.ReserveLongPoll(ctx, pomonav1connect.AggregatorServiceAwaitAttemptProcedure, 0)
+		if err != nil {
+			return nil, err
+		}
 		response, err := holder.polls.JoinCall(ctx, func(ctx context.Context) (*pomonav1.AwaitAttemptResponse, error) {
 			return study.pollHolder(ctx, holder, known)
 		})
+		releasePoll()
 		if err != nil || response.GetAnnouncement() == nil {
 			return response, err
 		}
@@ -164,6 +169,10 @@ func (study *study) pollHolder(ctx context.Context, holder *leaseHolder, known *
 		response, err = holder.service.AwaitAttempt(ctx, request)
 		return err
 	})
+	if delay := apierror.GetRetryDelay(err); delay > 0 {
+		// With the refusal, each client would send a poll of its own to the aggregator.
+		return &pomonav1.AwaitAttemptResponse{StudyState: pomonav1.StudyState_STUDY_STATE_RUNNING}, transport.Sleep(ctx, delay)
+	}
 	announcement := response.GetAnnouncement()
 	if announcement == nil {
 		holder.wasIdle.Store(err == nil)

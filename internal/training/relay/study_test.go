@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
@@ -60,4 +62,25 @@ func checkReusedName(t *testing.T, closeJoining func(*attempt)) {
 	if id := awaitAttempt(); !proto.Equal(id, aggregator.openID) {
 		t.Errorf("the relay announced %v, expected %v", id, aggregator.openID)
 	}
+}
+
+// refusingAggregator has no memory for a long poll.
+type refusingAggregator struct {
+	pomonav1connect.AggregatorServiceClient
+}
+
+func (refusingAggregator) AwaitAttempt(context.Context, *pomonav1.AwaitAttemptRequest) (*pomonav1.AwaitAttemptResponse, error) {
+	return nil, apierror.FromDetail(apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_MEMORY, time.Second, "refused"))
+}
+
+func TestRelayWaitsOutARefusedPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relay, startTime := &relay{lifetime: t.Context()}, time.Now()
+		holder := &leaseHolder{address: "aggregator", breaker: &circuitBreaker{}, service: refusingAggregator{}}
+		relay.studiesByName.Store("sepsis", &study{relay: relay, name: "sepsis", holder: holder})
+		response, err := relay.AwaitAttempt(t.Context(), &pomonav1.AwaitAttemptRequest{Study: "sepsis", AggregatorAddress: holder.address})
+		if err != nil || response.GetStudyState() != pomonav1.StudyState_STUDY_STATE_RUNNING || time.Since(startTime) != time.Second {
+			t.Errorf("the response is %v with error %v after %v, expected a running study after 1s", response, err, time.Since(startTime))
+		}
+	})
 }

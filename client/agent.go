@@ -39,7 +39,8 @@ type Timing struct {
 	SkipUnsampled bool
 	// SendImmediately uploads as soon as the trainer returns, and lets it run until uploads close, which saves the rest of
 	// TrainingTime in each round. It is off by default, because the upload's arrival then reveals how long the patients' records
-	// took. Turn it on only for synthetic patients. See journal/fixed-send-time.md.
+	// took. Turn it on only for synthetic patients. See journal/fixed-send-time.md. A TrainingTime then only limits how long a
+	// round waits for this client if its process or network has gone silent.
 	SendImmediately bool
 }
 

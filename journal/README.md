@@ -109,6 +109,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 
 ## Rounds
 
+- [Ending a round without its silent clients](round-time.md)
 - [Scheduling rounds, and moving them between aggregators](round-scheduling.md)
 - [Leases for many aggregators and many decision groups](aggregator-leases.md)
 - [Noticing that an aggregator has exited](aggregator-failover.md)

@@ -82,6 +82,8 @@ func addClientFlags(command *cobra.Command, options *generator.ClientOptions) {
 		"send the transactions from `N` hospital clients, and the budget reads from N auditors (default: one identity)")
 	command.Flags().BoolVar(&options.HasSeparateAgents, "separate-agents", false,
 		"give each client its own connections, long polls, downloads and caches")
+	command.Flags().BoolVar(&options.HasFixedSendTimes, "fixed-send-times", false,
+		"send each upload 15% to 31% of its training time after that has ended, as agents do by default (default: at once)")
 }
 
 func (options *runFlags) runWorkload(command *cobra.Command, workloadPath string) (err error) {

@@ -404,8 +404,13 @@ type JoinRequest struct {
 	// The fields above are complete, even if they are empty. An agent of
 	// version 3 leaves patients out without reporting them.
 	ReportsOmissions bool `protobuf:"varint,92,opt,name=reports_omissions,json=reportsOmissions,proto3" json:"reports_omissions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The time from the admission until the caller starts its upload, at the
+	// latest. It must depend on no patient. Uploads may close 1.25 s after that,
+	// unless this one is in progress or postponed. If it is unset, the caller is
+	// awaited until the upload deadline.
+	SendDelay     *durationpb.Duration `protobuf:"bytes,94,opt,name=send_delay,json=sendDelay,proto3" json:"send_delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -506,6 +511,13 @@ func (x *JoinRequest) GetReportsOmissions() bool {
 		return x.ReportsOmissions
 	}
 	return false
+}
+
+func (x *JoinRequest) GetSendDelay() *durationpb.Duration {
+	if x != nil {
+		return x.SendDelay
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -691,6 +703,95 @@ func (x *GetClientKeysResponse) GetSignedKeys() [][]byte {
 	return nil
 }
 
+type PostponeUploadRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The roster index in the client's assignment.
+	ClientIndex   uint32 `protobuf:"varint,2,opt,name=client_index,json=clientIndex,proto3" json:"client_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostponeUploadRequest) Reset() {
+	*x = PostponeUploadRequest{}
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostponeUploadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostponeUploadRequest) ProtoMessage() {}
+
+func (x *PostponeUploadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostponeUploadRequest.ProtoReflect.Descriptor instead.
+func (*PostponeUploadRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PostponeUploadRequest) GetAttempt() *AttemptID {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *PostponeUploadRequest) GetClientIndex() uint32 {
+	if x != nil {
+		return x.ClientIndex
+	}
+	return 0
+}
+
+type PostponeUploadResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostponeUploadResponse) Reset() {
+	*x = PostponeUploadResponse{}
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostponeUploadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostponeUploadResponse) ProtoMessage() {}
+
+func (x *PostponeUploadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostponeUploadResponse.ProtoReflect.Descriptor instead.
+func (*PostponeUploadResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{10}
+}
+
 // UploadHeader names the contributors of a masked vector. The body of an
 // upload, whose Content-Length is required, is:
 //
@@ -719,7 +820,7 @@ type UploadHeader struct {
 
 func (x *UploadHeader) Reset() {
 	*x = UploadHeader{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[9]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +832,7 @@ func (x *UploadHeader) String() string {
 func (*UploadHeader) ProtoMessage() {}
 
 func (x *UploadHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[9]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +845,7 @@ func (x *UploadHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
 func (*UploadHeader) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{9}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadHeader) GetAttempt() *AttemptID {
@@ -779,7 +880,7 @@ type Contributor struct {
 
 func (x *Contributor) Reset() {
 	*x = Contributor{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[10]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +892,7 @@ func (x *Contributor) String() string {
 func (*Contributor) ProtoMessage() {}
 
 func (x *Contributor) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[10]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +905,7 @@ func (x *Contributor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contributor.ProtoReflect.Descriptor instead.
 func (*Contributor) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{10}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Contributor) GetClientIndex() uint32 {
@@ -836,7 +937,7 @@ type UploadResponse struct {
 
 func (x *UploadResponse) Reset() {
 	*x = UploadResponse{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[11]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +949,7 @@ func (x *UploadResponse) String() string {
 func (*UploadResponse) ProtoMessage() {}
 
 func (x *UploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[11]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +962,7 @@ func (x *UploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadResponse.ProtoReflect.Descriptor instead.
 func (*UploadResponse) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{11}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UploadResponse) GetAdded() bool {
@@ -898,7 +999,7 @@ type UploadReceipt struct {
 
 func (x *UploadReceipt) Reset() {
 	*x = UploadReceipt{}
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[12]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1011,7 @@ func (x *UploadReceipt) String() string {
 func (*UploadReceipt) ProtoMessage() {}
 
 func (x *UploadReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_aggregator_proto_msgTypes[12]
+	mi := &file_pomona_v1_aggregator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1024,7 @@ func (x *UploadReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReceipt.ProtoReflect.Descriptor instead.
 func (*UploadReceipt) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{12}
+	return file_pomona_v1_aggregator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UploadReceipt) GetSumId() uint64 {
@@ -973,7 +1074,7 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"model_file\x18\a \x01(\fR\tmodelFile\x129\n" +
 	"\vlast_commit\x18\b \x01(\v2\x18.pomona.v1.CommitSummaryR\n" +
 	"lastCommit\x12'\n" +
-	"\x0fprobe_addresses\x18\t \x03(\tR\x0eprobeAddresses\"\xb9\x03\n" +
+	"\x0fprobe_addresses\x18\t \x03(\tR\x0eprobeAddresses\"\xf3\x03\n" +
 	"\vJoinRequest\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12\x1d\n" +
 	"\n" +
@@ -986,7 +1087,9 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\x16exhausted_patient_list\x18Z \x01(\fR\x14exhaustedPatientList\x126\n" +
 	"\x17postponed_patient_count\x18[ \x01(\rR\x15postponedPatientCount\x12,\n" +
 	"\x12held_patient_count\x18] \x01(\rR\x10heldPatientCount\x12+\n" +
-	"\x11reports_omissions\x18\\ \x01(\bR\x10reportsOmissions\"\xec\x01\n" +
+	"\x11reports_omissions\x18\\ \x01(\bR\x10reportsOmissions\x128\n" +
+	"\n" +
+	"send_delay\x18^ \x01(\v2\x19.google.protobuf.DurationR\tsendDelay\"\xec\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x10needs_signed_key\x18\x01 \x01(\bR\x0eneedsSignedKey\x12\x1e\n" +
 	"\n" +
@@ -1000,7 +1103,11 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\akey_ids\x18\x02 \x03(\fR\x06keyIds\"8\n" +
 	"\x15GetClientKeysResponse\x12\x1f\n" +
 	"\vsigned_keys\x18\x01 \x03(\fR\n" +
-	"signedKeys\"\x97\x01\n" +
+	"signedKeys\"j\n" +
+	"\x15PostponeUploadRequest\x12.\n" +
+	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12!\n" +
+	"\fclient_index\x18\x02 \x01(\rR\vclientIndex\"\x18\n" +
+	"\x16PostponeUploadResponse\"\x97\x01\n" +
 	"\fUploadHeader\x12.\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12:\n" +
 	"\fcontributors\x18\x02 \x03(\v2\x16.pomona.v1.ContributorR\fcontributors\x12\x1b\n" +
@@ -1014,13 +1121,14 @@ const file_pomona_v1_aggregator_proto_rawDesc = "" +
 	"\areceipt\x18\x03 \x01(\v2\x18.pomona.v1.UploadReceiptR\areceipt\"o\n" +
 	"\rUploadReceipt\x12\x15\n" +
 	"\x06sum_id\x18\x01 \x01(\x04R\x05sumId\x12G\n" +
-	"\x12fallback_time_left\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x10fallbackTimeLeft2\xbc\x02\n" +
+	"\x12fallback_time_left\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x10fallbackTimeLeft2\x93\x03\n" +
 	"\x11AggregatorService\x12O\n" +
 	"\fAwaitAttempt\x12\x1e.pomona.v1.AwaitAttemptRequest\x1a\x1f.pomona.v1.AwaitAttemptResponse\x12I\n" +
 	"\n" +
 	"AwaitModel\x12\x1c.pomona.v1.AwaitModelRequest\x1a\x1d.pomona.v1.AwaitModelResponse\x127\n" +
 	"\x04Join\x12\x16.pomona.v1.JoinRequest\x1a\x17.pomona.v1.JoinResponse\x12R\n" +
-	"\rGetClientKeys\x12\x1f.pomona.v1.GetClientKeysRequest\x1a .pomona.v1.GetClientKeysResponseB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
+	"\rGetClientKeys\x12\x1f.pomona.v1.GetClientKeysRequest\x1a .pomona.v1.GetClientKeysResponse\x12U\n" +
+	"\x0ePostponeUpload\x12 .pomona.v1.PostponeUploadRequest\x1a!.pomona.v1.PostponeUploadResponseB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
 var (
 	file_pomona_v1_aggregator_proto_rawDescOnce sync.Once
@@ -1034,60 +1142,66 @@ func file_pomona_v1_aggregator_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_aggregator_proto_rawDescData
 }
 
-var file_pomona_v1_aggregator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_pomona_v1_aggregator_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_pomona_v1_aggregator_proto_goTypes = []any{
-	(*AwaitAttemptRequest)(nil),   // 0: pomona.v1.AwaitAttemptRequest
-	(*AwaitAttemptResponse)(nil),  // 1: pomona.v1.AwaitAttemptResponse
-	(*AwaitModelRequest)(nil),     // 2: pomona.v1.AwaitModelRequest
-	(*AwaitModelResponse)(nil),    // 3: pomona.v1.AwaitModelResponse
-	(*AttemptAnnouncement)(nil),   // 4: pomona.v1.AttemptAnnouncement
-	(*JoinRequest)(nil),           // 5: pomona.v1.JoinRequest
-	(*JoinResponse)(nil),          // 6: pomona.v1.JoinResponse
-	(*GetClientKeysRequest)(nil),  // 7: pomona.v1.GetClientKeysRequest
-	(*GetClientKeysResponse)(nil), // 8: pomona.v1.GetClientKeysResponse
-	(*UploadHeader)(nil),          // 9: pomona.v1.UploadHeader
-	(*Contributor)(nil),           // 10: pomona.v1.Contributor
-	(*UploadResponse)(nil),        // 11: pomona.v1.UploadResponse
-	(*UploadReceipt)(nil),         // 12: pomona.v1.UploadReceipt
-	(*AttemptID)(nil),             // 13: pomona.v1.AttemptID
-	(StudyState)(0),               // 14: pomona.v1.StudyState
-	(*ModelVersion)(nil),          // 15: pomona.v1.ModelVersion
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*CommitSummary)(nil),         // 18: pomona.v1.CommitSummary
+	(*AwaitAttemptRequest)(nil),    // 0: pomona.v1.AwaitAttemptRequest
+	(*AwaitAttemptResponse)(nil),   // 1: pomona.v1.AwaitAttemptResponse
+	(*AwaitModelRequest)(nil),      // 2: pomona.v1.AwaitModelRequest
+	(*AwaitModelResponse)(nil),     // 3: pomona.v1.AwaitModelResponse
+	(*AttemptAnnouncement)(nil),    // 4: pomona.v1.AttemptAnnouncement
+	(*JoinRequest)(nil),            // 5: pomona.v1.JoinRequest
+	(*JoinResponse)(nil),           // 6: pomona.v1.JoinResponse
+	(*GetClientKeysRequest)(nil),   // 7: pomona.v1.GetClientKeysRequest
+	(*GetClientKeysResponse)(nil),  // 8: pomona.v1.GetClientKeysResponse
+	(*PostponeUploadRequest)(nil),  // 9: pomona.v1.PostponeUploadRequest
+	(*PostponeUploadResponse)(nil), // 10: pomona.v1.PostponeUploadResponse
+	(*UploadHeader)(nil),           // 11: pomona.v1.UploadHeader
+	(*Contributor)(nil),            // 12: pomona.v1.Contributor
+	(*UploadResponse)(nil),         // 13: pomona.v1.UploadResponse
+	(*UploadReceipt)(nil),          // 14: pomona.v1.UploadReceipt
+	(*AttemptID)(nil),              // 15: pomona.v1.AttemptID
+	(StudyState)(0),                // 16: pomona.v1.StudyState
+	(*ModelVersion)(nil),           // 17: pomona.v1.ModelVersion
+	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
+	(*CommitSummary)(nil),          // 20: pomona.v1.CommitSummary
 }
 var file_pomona_v1_aggregator_proto_depIdxs = []int32{
-	13, // 0: pomona.v1.AwaitAttemptRequest.after:type_name -> pomona.v1.AttemptID
+	15, // 0: pomona.v1.AwaitAttemptRequest.after:type_name -> pomona.v1.AttemptID
 	4,  // 1: pomona.v1.AwaitAttemptResponse.announcement:type_name -> pomona.v1.AttemptAnnouncement
-	14, // 2: pomona.v1.AwaitAttemptResponse.study_state:type_name -> pomona.v1.StudyState
-	15, // 3: pomona.v1.AwaitModelResponse.model:type_name -> pomona.v1.ModelVersion
-	14, // 4: pomona.v1.AwaitModelResponse.study_state:type_name -> pomona.v1.StudyState
-	13, // 5: pomona.v1.AttemptAnnouncement.attempt:type_name -> pomona.v1.AttemptID
-	16, // 6: pomona.v1.AttemptAnnouncement.scheduled_start:type_name -> google.protobuf.Timestamp
-	15, // 7: pomona.v1.AttemptAnnouncement.model:type_name -> pomona.v1.ModelVersion
-	17, // 8: pomona.v1.AttemptAnnouncement.join_time_left:type_name -> google.protobuf.Duration
-	17, // 9: pomona.v1.AttemptAnnouncement.upload_time_left:type_name -> google.protobuf.Duration
-	18, // 10: pomona.v1.AttemptAnnouncement.last_commit:type_name -> pomona.v1.CommitSummary
-	13, // 11: pomona.v1.JoinRequest.attempt:type_name -> pomona.v1.AttemptID
-	17, // 12: pomona.v1.JoinResponse.upload_time_left:type_name -> google.protobuf.Duration
-	13, // 13: pomona.v1.GetClientKeysRequest.attempt:type_name -> pomona.v1.AttemptID
-	13, // 14: pomona.v1.UploadHeader.attempt:type_name -> pomona.v1.AttemptID
-	10, // 15: pomona.v1.UploadHeader.contributors:type_name -> pomona.v1.Contributor
-	12, // 16: pomona.v1.UploadResponse.receipt:type_name -> pomona.v1.UploadReceipt
-	17, // 17: pomona.v1.UploadReceipt.fallback_time_left:type_name -> google.protobuf.Duration
-	0,  // 18: pomona.v1.AggregatorService.AwaitAttempt:input_type -> pomona.v1.AwaitAttemptRequest
-	2,  // 19: pomona.v1.AggregatorService.AwaitModel:input_type -> pomona.v1.AwaitModelRequest
-	5,  // 20: pomona.v1.AggregatorService.Join:input_type -> pomona.v1.JoinRequest
-	7,  // 21: pomona.v1.AggregatorService.GetClientKeys:input_type -> pomona.v1.GetClientKeysRequest
-	1,  // 22: pomona.v1.AggregatorService.AwaitAttempt:output_type -> pomona.v1.AwaitAttemptResponse
-	3,  // 23: pomona.v1.AggregatorService.AwaitModel:output_type -> pomona.v1.AwaitModelResponse
-	6,  // 24: pomona.v1.AggregatorService.Join:output_type -> pomona.v1.JoinResponse
-	8,  // 25: pomona.v1.AggregatorService.GetClientKeys:output_type -> pomona.v1.GetClientKeysResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 2: pomona.v1.AwaitAttemptResponse.study_state:type_name -> pomona.v1.StudyState
+	17, // 3: pomona.v1.AwaitModelResponse.model:type_name -> pomona.v1.ModelVersion
+	16, // 4: pomona.v1.AwaitModelResponse.study_state:type_name -> pomona.v1.StudyState
+	15, // 5: pomona.v1.AttemptAnnouncement.attempt:type_name -> pomona.v1.AttemptID
+	18, // 6: pomona.v1.AttemptAnnouncement.scheduled_start:type_name -> google.protobuf.Timestamp
+	17, // 7: pomona.v1.AttemptAnnouncement.model:type_name -> pomona.v1.ModelVersion
+	19, // 8: pomona.v1.AttemptAnnouncement.join_time_left:type_name -> google.protobuf.Duration
+	19, // 9: pomona.v1.AttemptAnnouncement.upload_time_left:type_name -> google.protobuf.Duration
+	20, // 10: pomona.v1.AttemptAnnouncement.last_commit:type_name -> pomona.v1.CommitSummary
+	15, // 11: pomona.v1.JoinRequest.attempt:type_name -> pomona.v1.AttemptID
+	19, // 12: pomona.v1.JoinRequest.send_delay:type_name -> google.protobuf.Duration
+	19, // 13: pomona.v1.JoinResponse.upload_time_left:type_name -> google.protobuf.Duration
+	15, // 14: pomona.v1.GetClientKeysRequest.attempt:type_name -> pomona.v1.AttemptID
+	15, // 15: pomona.v1.PostponeUploadRequest.attempt:type_name -> pomona.v1.AttemptID
+	15, // 16: pomona.v1.UploadHeader.attempt:type_name -> pomona.v1.AttemptID
+	12, // 17: pomona.v1.UploadHeader.contributors:type_name -> pomona.v1.Contributor
+	14, // 18: pomona.v1.UploadResponse.receipt:type_name -> pomona.v1.UploadReceipt
+	19, // 19: pomona.v1.UploadReceipt.fallback_time_left:type_name -> google.protobuf.Duration
+	0,  // 20: pomona.v1.AggregatorService.AwaitAttempt:input_type -> pomona.v1.AwaitAttemptRequest
+	2,  // 21: pomona.v1.AggregatorService.AwaitModel:input_type -> pomona.v1.AwaitModelRequest
+	5,  // 22: pomona.v1.AggregatorService.Join:input_type -> pomona.v1.JoinRequest
+	7,  // 23: pomona.v1.AggregatorService.GetClientKeys:input_type -> pomona.v1.GetClientKeysRequest
+	9,  // 24: pomona.v1.AggregatorService.PostponeUpload:input_type -> pomona.v1.PostponeUploadRequest
+	1,  // 25: pomona.v1.AggregatorService.AwaitAttempt:output_type -> pomona.v1.AwaitAttemptResponse
+	3,  // 26: pomona.v1.AggregatorService.AwaitModel:output_type -> pomona.v1.AwaitModelResponse
+	6,  // 27: pomona.v1.AggregatorService.Join:output_type -> pomona.v1.JoinResponse
+	8,  // 28: pomona.v1.AggregatorService.GetClientKeys:output_type -> pomona.v1.GetClientKeysResponse
+	10, // 29: pomona.v1.AggregatorService.PostponeUpload:output_type -> pomona.v1.PostponeUploadResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_aggregator_proto_init() }
@@ -1104,7 +1218,7 @@ func file_pomona_v1_aggregator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_aggregator_proto_rawDesc), len(file_pomona_v1_aggregator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

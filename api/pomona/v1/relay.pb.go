@@ -575,6 +575,95 @@ func (x *JoinBatchResponse) GetResults() []*RelayedJoinResult {
 	return nil
 }
 
+type ReportOverdueClientRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *AttemptID             `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The roster index of a client of the relay's hospital.
+	ClientIndex   uint32 `protobuf:"varint,2,opt,name=client_index,json=clientIndex,proto3" json:"client_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportOverdueClientRequest) Reset() {
+	*x = ReportOverdueClientRequest{}
+	mi := &file_pomona_v1_relay_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportOverdueClientRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportOverdueClientRequest) ProtoMessage() {}
+
+func (x *ReportOverdueClientRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_relay_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportOverdueClientRequest.ProtoReflect.Descriptor instead.
+func (*ReportOverdueClientRequest) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReportOverdueClientRequest) GetAttempt() *AttemptID {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *ReportOverdueClientRequest) GetClientIndex() uint32 {
+	if x != nil {
+		return x.ClientIndex
+	}
+	return 0
+}
+
+type ReportOverdueClientResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportOverdueClientResponse) Reset() {
+	*x = ReportOverdueClientResponse{}
+	mi := &file_pomona_v1_relay_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportOverdueClientResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportOverdueClientResponse) ProtoMessage() {}
+
+func (x *ReportOverdueClientResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_v1_relay_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportOverdueClientResponse.ProtoReflect.Descriptor instead.
+func (*ReportOverdueClientResponse) Descriptor() ([]byte, []int) {
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{12}
+}
+
 // RelayedJoinResult has neither field if the client has joined but the call
 // returned before the admission. Repeat that join.
 type RelayedJoinResult struct {
@@ -587,7 +676,7 @@ type RelayedJoinResult struct {
 
 func (x *RelayedJoinResult) Reset() {
 	*x = RelayedJoinResult{}
-	mi := &file_pomona_v1_relay_proto_msgTypes[11]
+	mi := &file_pomona_v1_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +688,7 @@ func (x *RelayedJoinResult) String() string {
 func (*RelayedJoinResult) ProtoMessage() {}
 
 func (x *RelayedJoinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_v1_relay_proto_msgTypes[11]
+	mi := &file_pomona_v1_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +701,7 @@ func (x *RelayedJoinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedJoinResult.ProtoReflect.Descriptor instead.
 func (*RelayedJoinResult) Descriptor() ([]byte, []int) {
-	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{11}
+	return file_pomona_v1_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayedJoinResult) GetResponse() *JoinResponse {
@@ -666,7 +755,11 @@ const file_pomona_v1_relay_proto_rawDesc = "" +
 	"clientName\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.pomona.v1.JoinRequestR\arequest\"K\n" +
 	"\x11JoinBatchResponse\x126\n" +
-	"\aresults\x18\x01 \x03(\v2\x1c.pomona.v1.RelayedJoinResultR\aresults\"p\n" +
+	"\aresults\x18\x01 \x03(\v2\x1c.pomona.v1.RelayedJoinResultR\aresults\"o\n" +
+	"\x1aReportOverdueClientRequest\x12.\n" +
+	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDR\aattempt\x12!\n" +
+	"\fclient_index\x18\x02 \x01(\rR\vclientIndex\"\x1d\n" +
+	"\x1bReportOverdueClientResponse\"p\n" +
 	"\x11RelayedJoinResult\x123\n" +
 	"\bresponse\x18\x01 \x01(\v2\x17.pomona.v1.JoinResponseR\bresponse\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.pomona.v1.ErrorR\x05error2\xdb\x02\n" +
@@ -675,9 +768,10 @@ const file_pomona_v1_relay_proto_rawDesc = "" +
 	"ProbeRelay\x12\x1c.pomona.v1.ProbeRelayRequest\x1a\x1d.pomona.v1.ProbeRelayResponse\x12O\n" +
 	"\fConnectStudy\x12\x1e.pomona.v1.ConnectStudyRequest\x1a\x1f.pomona.v1.ConnectStudyResponse\x12C\n" +
 	"\bAwaitSum\x12\x1a.pomona.v1.AwaitSumRequest\x1a\x1b.pomona.v1.AwaitSumResponse\x12j\n" +
-	"\rLocateStudies\x12+.pomona.v1.RelayServiceLocateStudiesRequest\x1a,.pomona.v1.RelayServiceLocateStudiesResponse2Z\n" +
+	"\rLocateStudies\x12+.pomona.v1.RelayServiceLocateStudiesRequest\x1a,.pomona.v1.RelayServiceLocateStudiesResponse2\xc0\x01\n" +
 	"\x10JoinBatchService\x12F\n" +
-	"\tJoinBatch\x12\x1b.pomona.v1.JoinBatchRequest\x1a\x1c.pomona.v1.JoinBatchResponseB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
+	"\tJoinBatch\x12\x1b.pomona.v1.JoinBatchRequest\x1a\x1c.pomona.v1.JoinBatchResponse\x12d\n" +
+	"\x13ReportOverdueClient\x12%.pomona.v1.ReportOverdueClientRequest\x1a&.pomona.v1.ReportOverdueClientResponseB<Z:github.com/pomona-consortium/pomona/api/pomona/v1;pomonav1b\x06proto3"
 
 var (
 	file_pomona_v1_relay_proto_rawDescOnce sync.Once
@@ -691,7 +785,7 @@ func file_pomona_v1_relay_proto_rawDescGZIP() []byte {
 	return file_pomona_v1_relay_proto_rawDescData
 }
 
-var file_pomona_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_pomona_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_pomona_v1_relay_proto_goTypes = []any{
 	(*ProbeRelayRequest)(nil),                 // 0: pomona.v1.ProbeRelayRequest
 	(*ProbeRelayResponse)(nil),                // 1: pomona.v1.ProbeRelayResponse
@@ -704,37 +798,42 @@ var file_pomona_v1_relay_proto_goTypes = []any{
 	(*JoinBatchRequest)(nil),                  // 8: pomona.v1.JoinBatchRequest
 	(*RelayedJoin)(nil),                       // 9: pomona.v1.RelayedJoin
 	(*JoinBatchResponse)(nil),                 // 10: pomona.v1.JoinBatchResponse
-	(*RelayedJoinResult)(nil),                 // 11: pomona.v1.RelayedJoinResult
-	(*AttemptID)(nil),                         // 12: pomona.v1.AttemptID
-	(*StudyLocation)(nil),                     // 13: pomona.v1.StudyLocation
-	(*JoinRequest)(nil),                       // 14: pomona.v1.JoinRequest
-	(*JoinResponse)(nil),                      // 15: pomona.v1.JoinResponse
-	(*Error)(nil),                             // 16: pomona.v1.Error
+	(*ReportOverdueClientRequest)(nil),        // 11: pomona.v1.ReportOverdueClientRequest
+	(*ReportOverdueClientResponse)(nil),       // 12: pomona.v1.ReportOverdueClientResponse
+	(*RelayedJoinResult)(nil),                 // 13: pomona.v1.RelayedJoinResult
+	(*AttemptID)(nil),                         // 14: pomona.v1.AttemptID
+	(*StudyLocation)(nil),                     // 15: pomona.v1.StudyLocation
+	(*JoinRequest)(nil),                       // 16: pomona.v1.JoinRequest
+	(*JoinResponse)(nil),                      // 17: pomona.v1.JoinResponse
+	(*Error)(nil),                             // 18: pomona.v1.Error
 }
 var file_pomona_v1_relay_proto_depIdxs = []int32{
-	12, // 0: pomona.v1.AwaitSumRequest.attempt:type_name -> pomona.v1.AttemptID
-	13, // 1: pomona.v1.RelayServiceLocateStudiesResponse.locations:type_name -> pomona.v1.StudyLocation
-	12, // 2: pomona.v1.JoinBatchRequest.attempt:type_name -> pomona.v1.AttemptID
+	14, // 0: pomona.v1.AwaitSumRequest.attempt:type_name -> pomona.v1.AttemptID
+	15, // 1: pomona.v1.RelayServiceLocateStudiesResponse.locations:type_name -> pomona.v1.StudyLocation
+	14, // 2: pomona.v1.JoinBatchRequest.attempt:type_name -> pomona.v1.AttemptID
 	9,  // 3: pomona.v1.JoinBatchRequest.joins:type_name -> pomona.v1.RelayedJoin
-	14, // 4: pomona.v1.RelayedJoin.request:type_name -> pomona.v1.JoinRequest
-	11, // 5: pomona.v1.JoinBatchResponse.results:type_name -> pomona.v1.RelayedJoinResult
-	15, // 6: pomona.v1.RelayedJoinResult.response:type_name -> pomona.v1.JoinResponse
-	16, // 7: pomona.v1.RelayedJoinResult.error:type_name -> pomona.v1.Error
-	0,  // 8: pomona.v1.RelayService.ProbeRelay:input_type -> pomona.v1.ProbeRelayRequest
-	2,  // 9: pomona.v1.RelayService.ConnectStudy:input_type -> pomona.v1.ConnectStudyRequest
-	4,  // 10: pomona.v1.RelayService.AwaitSum:input_type -> pomona.v1.AwaitSumRequest
-	6,  // 11: pomona.v1.RelayService.LocateStudies:input_type -> pomona.v1.RelayServiceLocateStudiesRequest
-	8,  // 12: pomona.v1.JoinBatchService.JoinBatch:input_type -> pomona.v1.JoinBatchRequest
-	1,  // 13: pomona.v1.RelayService.ProbeRelay:output_type -> pomona.v1.ProbeRelayResponse
-	3,  // 14: pomona.v1.RelayService.ConnectStudy:output_type -> pomona.v1.ConnectStudyResponse
-	5,  // 15: pomona.v1.RelayService.AwaitSum:output_type -> pomona.v1.AwaitSumResponse
-	7,  // 16: pomona.v1.RelayService.LocateStudies:output_type -> pomona.v1.RelayServiceLocateStudiesResponse
-	10, // 17: pomona.v1.JoinBatchService.JoinBatch:output_type -> pomona.v1.JoinBatchResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 4: pomona.v1.RelayedJoin.request:type_name -> pomona.v1.JoinRequest
+	13, // 5: pomona.v1.JoinBatchResponse.results:type_name -> pomona.v1.RelayedJoinResult
+	14, // 6: pomona.v1.ReportOverdueClientRequest.attempt:type_name -> pomona.v1.AttemptID
+	17, // 7: pomona.v1.RelayedJoinResult.response:type_name -> pomona.v1.JoinResponse
+	18, // 8: pomona.v1.RelayedJoinResult.error:type_name -> pomona.v1.Error
+	0,  // 9: pomona.v1.RelayService.ProbeRelay:input_type -> pomona.v1.ProbeRelayRequest
+	2,  // 10: pomona.v1.RelayService.ConnectStudy:input_type -> pomona.v1.ConnectStudyRequest
+	4,  // 11: pomona.v1.RelayService.AwaitSum:input_type -> pomona.v1.AwaitSumRequest
+	6,  // 12: pomona.v1.RelayService.LocateStudies:input_type -> pomona.v1.RelayServiceLocateStudiesRequest
+	8,  // 13: pomona.v1.JoinBatchService.JoinBatch:input_type -> pomona.v1.JoinBatchRequest
+	11, // 14: pomona.v1.JoinBatchService.ReportOverdueClient:input_type -> pomona.v1.ReportOverdueClientRequest
+	1,  // 15: pomona.v1.RelayService.ProbeRelay:output_type -> pomona.v1.ProbeRelayResponse
+	3,  // 16: pomona.v1.RelayService.ConnectStudy:output_type -> pomona.v1.ConnectStudyResponse
+	5,  // 17: pomona.v1.RelayService.AwaitSum:output_type -> pomona.v1.AwaitSumResponse
+	7,  // 18: pomona.v1.RelayService.LocateStudies:output_type -> pomona.v1.RelayServiceLocateStudiesResponse
+	10, // 19: pomona.v1.JoinBatchService.JoinBatch:output_type -> pomona.v1.JoinBatchResponse
+	12, // 20: pomona.v1.JoinBatchService.ReportOverdueClient:output_type -> pomona.v1.ReportOverdueClientResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_pomona_v1_relay_proto_init() }
@@ -753,7 +852,7 @@ func file_pomona_v1_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_v1_relay_proto_rawDesc), len(file_pomona_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

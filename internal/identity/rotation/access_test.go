@@ -36,11 +36,12 @@ var expectedRolesByServer = map[identity.Role]map[string]string{
 	identity.RoleAggregator: {
 		"AwaitAttempt": "client relay", "AwaitModel": "client relay", "Join": "client", "JoinBatch": "relay",
 		"GetClientKeys": "client relay", modelCall: "client relay", uploadCall: "client relay",
+		"PostponeUpload": "client relay", "ReportOverdueClient": "relay",
 	},
 	identity.RoleRelay: {
 		"AwaitAttempt": "client", "AwaitModel": "client",
 		"Join": "client", "GetClientKeys": "client", "ConnectStudy": "client", "AwaitSum": "client",
-		"ProbeRelay": "client hospital", modelCall: "client", uploadCall: "client",
+		"PostponeUpload": "client", "ProbeRelay": "client hospital", modelCall: "client", uploadCall: "client",
 		"POST /pomona.v1.RelayService/LocateStudies": "client",
 	},
 	identity.RoleTrustee: {

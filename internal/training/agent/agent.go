@@ -19,6 +19,7 @@ import (
 	"maps"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -68,6 +69,8 @@ type Agent struct {
 	timing                  Timing
 	approvals               *approval.Store // may be nil
 	closeOnce               sync.Once
+	// lastUploadDuration is the time.Duration of the latest upload, in any study, until its answer.
+	lastUploadDuration atomic.Int64
 	// failureMonitors maps a specification's hash to a *[2]failureMonitor.
 	failureMonitors sync.Map
 

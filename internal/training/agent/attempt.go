@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -214,7 +216,11 @@ func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Up
 		return nil, attempt.wrapError("join", ErrStatisticsStudy)
 	}
 	update, err := attempt.joinRoster(ctx, patients)
-	return update, attempt.wrapError("join", err)
+	if err != nil {
+		return nil, attempt.wrapError("join", err)
+	}
+	update.declaration.confirmSchedule(update)
+	return update, nil
 }
 
 func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) (update *Update, err error) {
@@ -223,11 +229,15 @@ func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) 
 		stopFollowing()
 		return nil, err
 	}
-	update.stopFollowing = stopFollowing
+	declared := update.declaration
+	update.stopFollowing = func() {
+		declared.stopTimer()
+		stopFollowing()
+	}
 	return update, nil
 }
 
-func (attempt *Attempt) requestAdmission(ctx context.Context, cohort []patient.Index) (*Update, error) {
+func (attempt *Attempt) requestAdmission(ctx context.Context, cohort []patient.Index) (update *Update, err error) {
 	patients, err := attempt.omitExhaustedPatients(ctx, cohort)
 	if err != nil {
 		return nil, err
@@ -245,7 +255,8 @@ func (attempt *Attempt) requestAdmission(ctx context.Context, cohort []patient.I
 		return nil, err
 	}
 	session := key.client.Join(secagg.NewStudy(attempt.feed.spec, attempt.GetID().GetRound()))
-	response, isRelayed, err := attempt.sendJoin(ctx, key, session.GetNonce(), patientList, omissions)
+	sendDelay := attempt.computeSendDelay()
+	response, isRelayed, err := attempt.sendJoin(ctx, key, session.GetNonce(), patientList, omissions, sendDelay)
 	if err != nil {
 		return nil, err
 	}
@@ -253,12 +264,23 @@ func (attempt *Attempt) requestAdmission(ctx context.Context, cohort []patient.I
 	if !isRelayed {
 		attempt = attempt.bypassRelay()
 	}
-	uploadDeadline := time.Now().Add(response.GetUploadTimeLeft().AsDuration())
+	admissionTime := time.Now()
+	uploadDeadline := admissionTime.Add(response.GetUploadTimeLeft().AsDuration())
 
 	assignment, err := attempt.verifyAssignment(session, response.GetAssignment())
 	if err != nil {
 		return nil, err
 	}
+	declared := attempt.startDeclaration(sendDelay, admissionTime, uploadDeadline, func() {
+		attempt.postponeUpload(context.WithoutCancel(ctx), assignment.ClientIndex)
+	})
+	defer func() {
+		if err != nil {
+			declared.stopTimer()
+		} else {
+			update.declaration = declared
+		}
+	}()
 	bitWidth, err := secagg.ParseBitWidth("upload_bit_width", response.GetUploadBitWidth())
 	if err != nil {
 		return nil, err
@@ -291,11 +313,12 @@ func (attempt *Attempt) sendJoin(
 	nonce secagg.Nonce,
 	patientList []byte,
 	omissions *pomonav1.JoinRequest,
+	sendDelay *durationpb.Duration,
 ) (response *pomonav1.JoinResponse, isRelayed bool, err error) {
 	request := &pomonav1.JoinRequest{Attempt: attempt.GetID(), JoinNonce: nonce[:], KeyId: key.public.ID[:], PatientList: patientList}
 	request.HasNoEvaluationPatient = attempt.IsEvaluation() && len(patientList) == 0
 	request.ExhaustedPatientList, request.PostponedPatientCount = omissions.ExhaustedPatientList, omissions.PostponedPatientCount
-	request.HeldPatientCount, request.ReportsOmissions = omissions.HeldPatientCount, true
+	request.HeldPatientCount, request.ReportsOmissions, request.SendDelay = omissions.HeldPatientCount, true, sendDelay
 	if _, wasSent := key.recipients.LoadOrStore(attempt.announcement.holder.address, nil); !wasSent {
 		request.SignedKey = key.public.Signed
 	}

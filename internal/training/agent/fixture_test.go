@@ -148,12 +148,13 @@ func newSizedFixture(t *testing.T, samplingRate float64, parameterCount int) *fi
 		Identity: identitytest.IssueIdentity(t, fixture.deployment, "aggregator/mock"),
 		Handler:  mux,
 		Permissions: transport.Permissions{
-			pomonav1connect.AggregatorServiceAwaitAttemptProcedure:  clients,
-			pomonav1connect.AggregatorServiceAwaitModelProcedure:    clients,
-			pomonav1connect.AggregatorServiceJoinProcedure:          clients,
-			pomonav1connect.AggregatorServiceGetClientKeysProcedure: clients,
-			roundwire.ModelPattern:                                  clients,
-			roundwire.UploadPattern:                                 clients,
+			pomonav1connect.AggregatorServiceAwaitAttemptProcedure:   clients,
+			pomonav1connect.AggregatorServiceAwaitModelProcedure:     clients,
+			pomonav1connect.AggregatorServiceJoinProcedure:           clients,
+			pomonav1connect.AggregatorServiceGetClientKeysProcedure:  clients,
+			pomonav1connect.AggregatorServicePostponeUploadProcedure: clients,
+			roundwire.ModelPattern:                                   clients,
+			roundwire.UploadPattern:                                  clients,
 		},
 	}).GetAddress()
 	fixture.setRecord(pomonav1.StudyState_STUDY_STATE_RUNNING, fixture.address)
@@ -321,6 +322,10 @@ func (fixture *fixture) GetClientKeys(_ context.Context, request *pomonav1.GetCl
 		fixture.editSignedKeys(response.SignedKeys)
 	}
 	return response, nil
+}
+
+func (*fixture) PostponeUpload(context.Context, *pomonav1.PostponeUploadRequest) (*pomonav1.PostponeUploadResponse, error) {
+	return &pomonav1.PostponeUploadResponse{}, nil
 }
 
 func (fixture *fixture) serveModel(writer http.ResponseWriter, request *http.Request) {

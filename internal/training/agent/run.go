@@ -147,6 +147,7 @@ func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index,
 	if update.schedule, err = update.planSchedule(update.uploadDeadline); err != nil {
 		return attempt.wrapError("train", err)
 	}
+	update.declaration.confirmSchedule(update)
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ func (update *Update) SealWithObserver(ctx context.Context, observe Observer) (*
 	if err := update.waitForDeadline(ctx); err != nil {
 		return nil, err
 	}
+	update.declaration.confirmUpload()
 	if err := update.hold.WaitUntilDurable(); err != nil {
 		return nil, update.attempt.wrapError("write the account", err)
 	}

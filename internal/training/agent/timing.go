@@ -101,8 +101,8 @@ func (attempt *Attempt) selectTrainingTime() time.Duration {
 // schedule is the timing of one update. It depends on no record and no sampling coin.
 type schedule struct {
 	startTime, deadline time.Time
-	// sendTime is zero with Timing.SendImmediately.
-	sendTime time.Time
+	// sendTime is a random time up to latestSendTime. Both are zero with Timing.SendImmediately.
+	sendTime, latestSendTime time.Time
 	// requestedTime is the result of selectTrainingTime.
 	requestedTime time.Duration
 }
@@ -128,7 +128,7 @@ func (update *Update) planSchedule(uploadDeadline time.Time) (schedule, error) {
 	if attempt.timing.SendImmediately {
 		return schedule{startTime: now, deadline: uploadDeadline, requestedTime: requestedTime}, nil
 	}
-	timeLeft, sealTime := uploadDeadline.Sub(now), update.computeMaxSealTime()
+	timeLeft, sealTime := uploadDeadline.Sub(now), computeMaxSealTime(update.assignment.Context.GetMaskedLength(), len(update.assignment.Neighbors))
 	// With sealTime as the gap, this training time still lets the last upload leave at the same fraction of timeLeft.
 	timeBeforeSealing := scaleDuration(scaleDuration(timeLeft, sendStartFraction+sendSpreadFraction)-sealTime,
 		trainingEndFraction/(trainingEndFraction+sendSpreadFraction))
@@ -137,15 +137,24 @@ func (update *Update) planSchedule(uploadDeadline time.Time) (schedule, error) {
 		return schedule{}, fmt.Errorf("%v is left for training after joining and downloading, expected at least %v; "+
 			"declare a shorter training time, or ask for a longer upload_timeout: %w", roundDuration(trainingTime), roundDuration(minTime), ErrTrainerTooSlow)
 	}
+	return schedule{
+		startTime:      now,
+		deadline:       now.Add(trainingTime),
+		sendTime:       now.Add(computeSendDelay(trainingTime, sealTime, rand.Float64())),
+		latestSendTime: now.Add(computeSendDelay(trainingTime, sealTime, 1)),
+		requestedTime:  requestedTime,
+	}, nil
+}
+
+// computeSendDelay returns the time from the start of training until the upload, for a draw from 0 to 1.
+func computeSendDelay(trainingTime, sealTime time.Duration, draw float64) time.Duration {
 	gap := max(scaleDuration(trainingTime, sendStartFraction/trainingEndFraction-1), sealTime)
-	gap += scaleDuration(trainingTime, sendSpreadFraction*rand.Float64()/trainingEndFraction)
-	return schedule{now, now.Add(trainingTime), now.Add(trainingTime + gap), requestedTime}, nil
+	return trainingTime + gap + scaleDuration(trainingTime, sendSpreadFraction*draw/trainingEndFraction)
 }
 
 // computeMaxSealTime reads only public values. A measured time would depend on the calls that run beside the measurement.
-func (update *Update) computeMaxSealTime() time.Duration {
-	timePerCoordinate := sealTimePerCoordinate + time.Duration(len(update.assignment.Neighbors))*sealTimePerMask
-	return time.Duration(update.assignment.Context.GetMaskedLength()) * timePerCoordinate
+func computeMaxSealTime(coordinateCount, neighborCount int) time.Duration {
+	return time.Duration(coordinateCount) * (sealTimePerCoordinate + time.Duration(neighborCount)*sealTimePerMask)
 }
 
 // computeMinTrainingTime returns the time below which the client drops out before its trainer reads a record. The aggregator sets

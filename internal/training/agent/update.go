@@ -34,7 +34,9 @@ type Update struct {
 	assignment     *secagg.Assignment
 	hold           account.Hold
 	uploadDeadline time.Time
-	// stopFollowing is the result of followStudy.
+	// declaration is nil if the join had no send_delay.
+	declaration *declaration
+	// stopFollowing calls the result of followStudy, and stops the declaration's timer.
 	stopFollowing func()
 	// bitWidth is the aggregator's choice. It needs no verification, because no width reveals more than a whole upload.
 	bitWidth int

@@ -86,6 +86,8 @@ func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt
 	if upload.vector.Bytes == nil {
 		return nil, errors.New("the upload is closed")
 	}
+	startTime := time.Now()
+	defer func() { attempt.agent.lastUploadDuration.Store(int64(time.Since(startTime))) }()
 	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
 		recordProgress := func() {}
 		if server.isRelay {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -80,6 +81,8 @@ type member struct {
 	postponedCount, heldCount uint32
 	// reportsOmissions is false for an agent of version 3, which states neither.
 	reportsOmissions bool
+	// sendDelay is nil if the join declared none, or came through a relay.
+	sendDelay *durationpb.Duration
 	// uploadLock holds a value while an upload of this client is being read.
 	uploadLock chan struct{}
 }
@@ -104,8 +107,7 @@ type admission struct {
 	round          *secagg.Round
 	uploadDeadline time.Time
 	uploadBitWidth int
-	// allUploaded is closed by the upload that completes the roster.
-	allUploaded chan struct{}
+	uploads        *roundwire.UploadTracker
 	// relayUploadLocks maps a relay's principal to its equivalent of member.uploadLock.
 	relayUploadLocks sync.Map
 }

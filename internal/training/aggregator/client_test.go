@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -22,6 +24,7 @@ import (
 
 // testClient speaks the protocol one message at a time, so that a test can omit or alter any.
 type testClient struct {
+	sendDelay              *durationpb.Duration
 	study                  *testStudy
 	index                  int
 	local                  *identity.Identity
@@ -90,6 +93,7 @@ func (client *testClient) newParticipation(announced announcedAttempt) *particip
 	return &participation{client: client, address: announced.address, session: session, request: &pomonav1.JoinRequest{
 		Attempt: announced.GetAttempt(), JoinNonce: nonce[:], KeyId: client.key.ID[:], SignedKey: client.key.Signed,
 		PatientList: requireValue(patient.EncodeList(client.patients))(client.study.t), HasNoEvaluationPatient: client.hasNoEvaluationPatient,
+		SendDelay: client.sendDelay,
 	}}
 }
 

@@ -133,6 +133,11 @@ func (aggregator *aggregator) addJoin(
 			return false, err
 		}
 	}
+	sendDelay := request.GetSendDelay()
+	if transport.GetPrincipal(ctx).Role == identity.RoleRelay {
+		// The relay may hold the client's vector, so only its report makes the client overdue.
+		sendDelay = nil
+	}
 	return false, attempt.addMember(
 		&member{
 			join:                    join,
@@ -144,6 +149,7 @@ func (aggregator *aggregator) addJoin(
 			postponedCount:          request.GetPostponedPatientCount(),
 			heldCount:               min(request.GetHeldPatientCount(), request.GetPostponedPatientCount()),
 			reportsOmissions:        request.GetReportsOmissions(),
+			sendDelay:               sendDelay,
 			uploadLock:              make(chan struct{}, 1),
 		},
 	)

@@ -51,8 +51,12 @@ func checkEncoding(attempt *attempt, roster *secagg.Roster) error {
 }
 
 // listSurvivors closes the uploads, and returns the members that have uploaded.
-func (admission *admission) listSurvivors() (survivors []*member) {
-	for clientIndex, hasSurvived := range admission.round.FixSurvivors() {
+func (admission *admission) listSurvivors() []*member {
+	return admission.selectMembers(admission.round.FixSurvivors())
+}
+
+func (admission *admission) selectMembers(survived []bool) (survivors []*member) {
+	for clientIndex, hasSurvived := range survived {
 		if hasSurvived {
 			survivors = append(survivors, admission.members[clientIndex])
 		}

@@ -16,13 +16,15 @@ import (
 )
 
 var permissions = transport.Permissions{
-	pomonav1connect.AggregatorServiceAwaitAttemptProcedure:  {identity.RoleClient, identity.RoleRelay},
-	pomonav1connect.AggregatorServiceAwaitModelProcedure:    {identity.RoleClient, identity.RoleRelay},
-	pomonav1connect.AggregatorServiceJoinProcedure:          {identity.RoleClient},
-	pomonav1connect.JoinBatchServiceJoinBatchProcedure:      {identity.RoleRelay},
-	pomonav1connect.AggregatorServiceGetClientKeysProcedure: {identity.RoleClient, identity.RoleRelay},
-	roundwire.ModelPattern:                                  {identity.RoleClient, identity.RoleRelay},
-	roundwire.UploadPattern:                                 {identity.RoleClient, identity.RoleRelay},
+	pomonav1connect.AggregatorServiceAwaitAttemptProcedure:       {identity.RoleClient, identity.RoleRelay},
+	pomonav1connect.AggregatorServiceAwaitModelProcedure:         {identity.RoleClient, identity.RoleRelay},
+	pomonav1connect.AggregatorServiceJoinProcedure:               {identity.RoleClient},
+	pomonav1connect.JoinBatchServiceJoinBatchProcedure:           {identity.RoleRelay},
+	pomonav1connect.AggregatorServiceGetClientKeysProcedure:      {identity.RoleClient, identity.RoleRelay},
+	pomonav1connect.AggregatorServicePostponeUploadProcedure:     {identity.RoleClient, identity.RoleRelay},
+	pomonav1connect.JoinBatchServiceReportOverdueClientProcedure: {identity.RoleRelay},
+	roundwire.ModelPattern:                                       {identity.RoleClient, identity.RoleRelay},
+	roundwire.UploadPattern:                                      {identity.RoleClient, identity.RoleRelay},
 
 	pomonav1connect.AggregatorHealthServiceGetAggregatorHealthProcedure: {identity.RoleLedger},
 }

@@ -191,7 +191,6 @@ func (runner *studyRunner) collectJoins(ctx context.Context, attempt *attempt, n
 	attempt.log.logStage("join", "client_count", len(members), "trustee_count", len(round.GetContext().ListTrustees()))
 	return &admission{
 		roster: roster, members: members, round: round, uploadBitWidth: attempt.selectUploadBitWidth(round.GetContext()),
-		allUploaded: make(chan struct{}),
 	}, nil
 }
 
@@ -258,8 +257,9 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 	admission.uploadDeadline = attempt.definition.schedule.computeUploadDeadline(attempt.plan, time.Now())
 	// After a slow reservation, dropouts say nothing about the capacity for uploads.
 	hasTrainingTime := time.Until(attempt.plan.uploadDeadline) >= attempt.definition.schedule.getMinTrainingTime()
+	admission.trackUploads()
 	attempt.publishAdmission(admission)
-	if err := waitUntil(ctx, admission.allUploaded, admission.uploadDeadline); err != nil {
+	if err := attempt.waitForUploads(ctx, admission); err != nil {
 		return nil, err
 	}
 	closed, err := admission.round.Close()
@@ -268,8 +268,7 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 			runner.backoff.recordAbort(attempt.plan.slot)
 		}
 	} else {
-		survivors := admission.listSurvivors()
-		err = cmp.Or(checkHospitalCount(survivors), attempt.checkClientCount(len(survivors)))
+		err = attempt.checkSurvivors(admission.listSurvivors())
 	}
 	if err != nil {
 		attempt.lacksClients = true
@@ -277,6 +276,10 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 	}
 	attempt.log.logStage("upload", "honest_survivor_count", closed.HonestSurvivorCount)
 	return closed, nil
+}
+
+func (attempt *attempt) checkSurvivors(survivors []*member) error {
+	return cmp.Or(checkHospitalCount(survivors), attempt.checkClientCount(len(survivors)))
 }
 
 // prepareRound gets a quorum of trustees to sign the survivors, and returns what the commit stores.

@@ -42,9 +42,13 @@ func (aggregator *aggregator) authorizeUpload(sender identity.Principal, header 
 		WordCount: admission.round.GetContext().GetMaskedLength(),
 		BitWidth:  admission.uploadBitWidth,
 		Hospital:  sender.Hospital,
+		Tracker:   admission.uploads,
 		AddVector: func(vector secagg.Vector) (*pomonav1.UploadResponse, error) {
 			return attempt.addUpload(contributions, vector)
 		},
+	}
+	for _, contributor := range header.GetContributors() {
+		target.ClientIndexes = append(target.ClientIndexes, contributor.GetClientIndex())
 	}
 	if sender.Role == identity.RoleClient {
 		target.Lock = admission.members[contributions[0].ClientIndex].uploadLock
@@ -95,7 +99,7 @@ func (attempt *attempt) addUpload(contributions []secagg.Contribution, vector se
 	default:
 	}
 	admission := attempt.admission
-	acceptedCount, err := admission.round.AddUpload(contributions, vector)
+	_, err := admission.round.AddUpload(contributions, vector)
 	response := &pomonav1.UploadResponse{Added: err == nil}
 	if overlap, isOverlap := errors.AsType[*secagg.OverlapError](err); isOverlap {
 		for _, clientIndex := range overlap.AcceptedIndexes {
@@ -113,9 +117,7 @@ func (attempt *attempt) addUpload(contributions []secagg.Contribution, vector se
 		// The commit reads only the lists of the clients that dropped out.
 		admission.members[contribution.ClientIndex].patients.encoded = nil
 		response.AcceptedClientIndexes = append(response.AcceptedClientIndexes, uint32(contribution.ClientIndex))
-	}
-	if acceptedCount == len(admission.members) {
-		close(admission.allUploaded)
+		admission.uploads.RemoveClient(uint32(contribution.ClientIndex))
 	}
 	return response, nil
 }

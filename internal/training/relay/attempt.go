@@ -28,10 +28,11 @@ type attempt struct {
 	mutex sync.Mutex // guards the fields below, and the mutable ones of each member, joinBatch and sum
 	// openBatch has not been sent yet.
 	openBatch *joinBatch
-	// joiningCount counts the calls of Join in progress, and missingCount the members without a vector.
-	joiningCount, missingCount int
-	membersByName              map[string]*member
-	// The first admission sets uploadDeadline and uploadWindow, and the first vector flushTime, forwardTime and flushTimer.
+	// joiningCount counts the calls of Join in progress.
+	joiningCount  int
+	membersByName map[string]*member
+	// The first admission sets uploads, uploadDeadline and uploadWindow, and the first vector flushTime, forwardTime and flushTimer.
+	uploads                   *roundwire.UploadTracker
 	uploadDeadline, flushTime time.Time
 	uploadWindow, forwardTime time.Duration
 	flushTimer                *time.Timer

@@ -127,6 +127,8 @@ type testClient struct {
 	losesReceipt atomic.Bool
 	// holdsRelayUpload keeps an upload from reaching a relay until it is canceled.
 	holdsRelayUpload atomic.Bool
+	// isSilent keeps a postponement from leaving, and isPostponed is set once a server has confirmed one.
+	isSilent, isPostponed atomic.Bool
 	// probeDelay is added to each probe of a relay, and delayedProbeCount counts those.
 	probeDelay, delayedProbeCount atomic.Int64
 }
@@ -215,7 +217,14 @@ func (study *testStudy) addClient(approval client.Approval, hospitalIndex int, r
 			if !isDirect && added.holdsRelayUpload.Load() && strings.HasSuffix(roundwire.UploadPattern, request.URL.Path) {
 				<-request.Context().Done()
 			}
+			isPostponement := request.URL.Path == pomonav1connect.AggregatorServicePostponeUploadProcedure
+			if isPostponement && added.isSilent.Load() {
+				return nil, errors.Join(errors.New("the client is silent"), request.Body.Close())
+			}
 			response, err := next.RoundTrip(request)
+			if isPostponement && err == nil && response.StatusCode == http.StatusOK {
+				added.isPostponed.Store(true)
+			}
 			isLookup := request.URL.Path == pomonav1connect.RelayServiceLocateStudiesProcedure
 			if isLookup && err == nil && response.StatusCode == http.StatusOK {
 				added.lookupCount.Add(1)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/callmux"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -68,7 +69,7 @@ func (relay *relay) Join(ctx context.Context, request *pomonav1.JoinRequest) (*p
 		case result.GetResponse().GetNeedsSignedKey():
 			return result.GetResponse(), nil
 		case result.GetResponse() != nil:
-			return attempt.addMember(ctx, join.GetClientName(), result.GetResponse(), batch.replyTime)
+			return attempt.addMember(ctx, join, result.GetResponse(), batch.replyTime)
 		}
 	}
 }
@@ -116,7 +117,7 @@ func (attempt *attempt) sendJoins(batch *joinBatch) {
 
 // addMember records an admission, and returns it with the time that is left now.
 func (attempt *attempt) addMember(
-	ctx context.Context, name string, response *pomonav1.JoinResponse, replyTime time.Time,
+	ctx context.Context, join *pomonav1.RelayedJoin, response *pomonav1.JoinResponse, replyTime time.Time,
 ) (*pomonav1.JoinResponse, error) {
 	assignment, err := secagg.ParseAssignment(response.GetAssignment())
 	if err != nil {
@@ -129,7 +130,11 @@ func (attempt *attempt) addMember(
 	uploadDeadline := replyTime.Add(response.GetUploadTimeLeft().AsDuration())
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
-	if attempt.membersByName[name] == nil {
+	if attempt.uploadDeadline.IsZero() {
+		attempt.uploadDeadline, attempt.uploadWindow = uploadDeadline, time.Until(uploadDeadline)
+		attempt.uploads = roundwire.NewUploadTracker(uploadDeadline, roundwire.RelayGracePeriod, attempt.reportOverdueClient)
+	}
+	if name := join.GetClientName(); attempt.membersByName[name] == nil {
 		attempt.membersByName[name] = &member{
 			clientIndex:      assignment.ClientIndex,
 			wordCount:        assignment.Context.GetMaskedLength(),
@@ -137,11 +142,25 @@ func (attempt *attempt) addMember(
 			sealedSharesSize: assignment.GetSealedSharesSize(),
 			uploadLock:       make(chan struct{}, 1),
 		}
-		attempt.missingCount++
-	}
-	if attempt.uploadDeadline.IsZero() {
-		attempt.uploadDeadline, attempt.uploadWindow = uploadDeadline, time.Until(uploadDeadline)
+		attempt.uploads.AddClient(assignment.ClientIndex)
+		if sendDelay := join.GetRequest().GetSendDelay(); sendDelay != nil {
+			attempt.uploads.SetDueTime(assignment.ClientIndex, time.Now().Add(sendDelay.AsDuration()).Add(roundwire.RelayGracePeriod))
+		}
 	}
 	response.UploadTimeLeft, response.UploadBitWidth = roundwire.ComputeTimeLeft(uploadDeadline), roundwire.SelectOfferedBitWidth(ctx, bitWidth)
 	return response, nil
+}
+
+// findMember returns the member of sender, which must have clientIndex.
+func (attempt *attempt) findMember(sender identity.Principal, clientIndex uint32) (*member, error) {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	switch member := attempt.membersByName[sender.Name]; {
+	case member == nil:
+		return nil, apierror.New(apierror.Unavailable, "%s has not joined %s through this relay", sender, roundwire.FormatAttemptID(attempt.id))
+	case clientIndex != member.clientIndex:
+		return nil, apierror.New(apierror.PermissionDenied, "client_index is %d, which is not the roster index of %s", clientIndex, sender)
+	default:
+		return member, nil
+	}
 }

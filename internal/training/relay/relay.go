@@ -41,16 +41,17 @@ import (
 const shutdownTimeout = 50 * time.Millisecond
 
 var permissions = transport.Permissions{
-	pomonav1connect.AggregatorServiceAwaitAttemptProcedure:  {identity.RoleClient},
-	pomonav1connect.AggregatorServiceAwaitModelProcedure:    {identity.RoleClient},
-	pomonav1connect.AggregatorServiceJoinProcedure:          {identity.RoleClient},
-	pomonav1connect.AggregatorServiceGetClientKeysProcedure: {identity.RoleClient},
-	pomonav1connect.RelayServiceConnectStudyProcedure:       {identity.RoleClient},
-	pomonav1connect.RelayServiceAwaitSumProcedure:           {identity.RoleClient},
-	pomonav1connect.RelayServiceLocateStudiesProcedure:      {identity.RoleClient},
-	pomonav1connect.RelayServiceProbeRelayProcedure:         {identity.RoleClient, identity.RoleHospital},
-	roundwire.ModelPattern:                                  {identity.RoleClient},
-	roundwire.UploadPattern:                                 {identity.RoleClient},
+	pomonav1connect.AggregatorServiceAwaitAttemptProcedure:   {identity.RoleClient},
+	pomonav1connect.AggregatorServiceAwaitModelProcedure:     {identity.RoleClient},
+	pomonav1connect.AggregatorServiceJoinProcedure:           {identity.RoleClient},
+	pomonav1connect.AggregatorServiceGetClientKeysProcedure:  {identity.RoleClient},
+	pomonav1connect.AggregatorServicePostponeUploadProcedure: {identity.RoleClient},
+	pomonav1connect.RelayServiceConnectStudyProcedure:        {identity.RoleClient},
+	pomonav1connect.RelayServiceAwaitSumProcedure:            {identity.RoleClient},
+	pomonav1connect.RelayServiceLocateStudiesProcedure:       {identity.RoleClient},
+	pomonav1connect.RelayServiceProbeRelayProcedure:          {identity.RoleClient, identity.RoleHospital},
+	roundwire.ModelPattern:                                   {identity.RoleClient},
+	roundwire.UploadPattern:                                  {identity.RoleClient},
 }
 
 // relay holds what all studies share.

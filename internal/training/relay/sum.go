@@ -192,24 +192,21 @@ func (relay *relay) authorizeUpload(sender identity.Principal, header *pomonav1.
 	if count := len(header.GetContributors()); count != 1 {
 		return nil, apierror.New(apierror.InvalidArgument, "contributors has %d elements, expected 1 from a client", count)
 	}
-	attempt.mutex.Lock()
-	member, contributor := attempt.membersByName[sender.Name], header.GetContributors()[0]
-	attempt.mutex.Unlock()
-	switch {
-	case member == nil:
-		return nil, apierror.New(apierror.Unavailable, "%s has not joined %s through this relay",
-			sender, roundwire.FormatAttemptID(attempt.id))
-	case contributor.GetClientIndex() != member.clientIndex:
-		return nil, apierror.New(apierror.PermissionDenied, "client_index is %d, which is not the roster index of %s",
-			contributor.GetClientIndex(), sender)
-	case len(contributor.GetSealedShares()) != member.sealedSharesSize:
+	contributor := header.GetContributors()[0]
+	member, err := attempt.findMember(sender, contributor.GetClientIndex())
+	if err != nil {
+		return nil, err
+	}
+	if len(contributor.GetSealedShares()) != member.sealedSharesSize {
 		return nil, apierror.New(apierror.InvalidArgument, "sealed_shares has %d bytes, expected %d",
 			len(contributor.GetSealedShares()), member.sealedSharesSize)
 	}
 	return &roundwire.UploadTarget{
-		WordCount: member.wordCount,
-		BitWidth:  member.bitWidth,
-		Lock:      member.uploadLock,
+		WordCount:     member.wordCount,
+		BitWidth:      member.bitWidth,
+		Lock:          member.uploadLock,
+		Tracker:       attempt.uploads,
+		ClientIndexes: []uint32{member.clientIndex},
 		AddVector: func(vector secagg.Vector) (*pomonav1.UploadResponse, error) {
 			return attempt.addVector(member, contributor.GetSealedShares(), vector)
 		},
@@ -255,7 +252,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector se
 		open.shareBytes += len(sealedShares)
 		open.lastVectorTime = now
 		member.sum = open
-		attempt.missingCount--
+		attempt.uploads.RemoveClient(member.clientIndex)
 		attempt.study.margin.recordVector(attempt.id, member.clientIndex)
 		attempt.forwardIfDue()
 	}
@@ -290,7 +287,8 @@ func (attempt *attempt) forwardIfDue() {
 	if open == nil || attempt.isForwarding {
 		return
 	}
-	isComplete := attempt.missingCount == 0 && attempt.joiningCount == 0
+	expectedCount, _ := attempt.uploads.CountClients()
+	isComplete := expectedCount == 0 && attempt.joiningCount == 0
 	if !isComplete && !attempt.isSuperseded && open.shareBytes < flushShareBytes {
 		if time.Now().Before(attempt.flushTime) {
 			return

@@ -18,6 +18,15 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
+// admitClients expects the vectors of the indexes below clientCount, none of which has a send_delay.
+func (attempt *attempt) admitClients(clientCount int, uploadWindow time.Duration) {
+	attempt.uploadDeadline, attempt.uploadWindow = time.Now().Add(uploadWindow), uploadWindow
+	attempt.uploads = roundwire.NewUploadTracker(attempt.uploadDeadline, roundwire.RelayGracePeriod, nil)
+	for clientIndex := range uint32(clientCount) {
+		attempt.uploads.AddClient(clientIndex)
+	}
+}
+
 func TestMarginFollowsForwardingTime(t *testing.T) {
 	const millisecond = time.Millisecond
 	for _, testCase := range []struct {
@@ -49,8 +58,7 @@ func TestSumsAreBoundedAndFreed(t *testing.T) {
 		relay := &relay{lifetime: t.Context(), vectors: &http.Client{Transport: fileTransport{}}, sumMemory: semaphore.NewWeighted(capacityBytes)}
 		startAttempt := func() *attempt {
 			started := newAttempt(&study{relay: relay}, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
-			started.missingCount = 4
-			started.uploadDeadline, started.uploadWindow = time.Now().Add(uploadWindow), uploadWindow
+			started.admitClients(4, uploadWindow)
 			return started
 		}
 		checkUpload := func(description string, target *attempt, isAccepted bool) {
@@ -104,16 +112,15 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 			study.margin.addSample(testCase.estimatedTime)
 			study.margin.recordResult(true, testCase.estimatedTime, uploadWindow)
 			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
-			current.missingCount = senderCount + testCase.dropoutCount
-			deadline := time.Now().Add(uploadWindow)
-			current.uploadDeadline, current.uploadWindow = deadline, uploadWindow
+			current.admitClients(senderCount+testCase.dropoutCount, uploadWindow)
+			deadline := current.uploadDeadline
 			time.Sleep(uploadWindow - testCase.firstTimeLeft)
 			var senders sync.WaitGroup
 			defer senders.Wait()
 			for index := range senderCount {
 				senders.Go(func() {
 					time.Sleep(time.Duration(index) * testCase.uploadInterval)
-					sender := &member{}
+					sender := &member{clientIndex: uint32(index)}
 					response := testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth)))
 					fallbackTime := time.Now().Add(response.GetReceipt().GetFallbackTimeLeft().AsDuration())
 					<-sender.sum.done
@@ -150,7 +157,7 @@ func TestClientsFallBackEarlyOnceSumsFail(t *testing.T) {
 			missCount := 0
 			for range 5 {
 				current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
-				current.missingCount, current.uploadDeadline, current.uploadWindow = 1, time.Now().Add(uploadWindow), uploadWindow
+				current.admitClients(1, uploadWindow)
 				sender := &member{}
 				if testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth))).GetReceipt().GetFallbackTimeLeft().AsDuration() == uploadWindow {
 					missCount++
@@ -193,7 +200,7 @@ func TestSumGetsTheLinkAgainAfterAFailedFallback(t *testing.T) {
 					announcement.LastCommit = &pomonav1.CommitSummary{Round: round - 1, SurvivorMask: testCase.survivorMask}
 				}
 				current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, announcement, &cachedModel{})
-				current.missingCount, current.uploadDeadline, current.uploadWindow = 3, time.Now().Add(uploadWindow), uploadWindow
+				current.admitClients(3, uploadWindow)
 				var sender *member
 				var response *pomonav1.UploadResponse
 				for clientIndex := range uint32(3) {
@@ -237,7 +244,7 @@ func TestLateVectorJoinsTheLastSumOnASlowLink(t *testing.T) {
 			study.margin.addSample(linkTime)
 			study.margin.recordResult(true, linkTime, uploadWindow)
 			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
-			current.missingCount, current.uploadDeadline, current.uploadWindow = 2, time.Now().Add(uploadWindow), uploadWindow
+			current.admitClients(2, uploadWindow)
 			var sender *member
 			for _, uploadTimeLeft := range []time.Duration{6 * time.Second, secondUploadTimeLeft} {
 				time.Sleep(time.Until(current.uploadDeadline) - uploadTimeLeft)
@@ -273,7 +280,7 @@ func TestEvaluationLeavesTheForwardTimeOfTrainingRounds(t *testing.T) {
 		for _, wordCount := range []int{trainingWordCount, 10, trainingWordCount} {
 			study.relay.vectors = &http.Client{Transport: acceptingTransport(time.Duration(wordCount) * timePerWord)}
 			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
-			current.missingCount, current.uploadDeadline, current.uploadWindow = 1, time.Now().Add(time.Minute), time.Minute
+			current.admitClients(1, time.Minute)
 			sender := &member{}
 			testutil.Must(current.addVector(sender, nil, secagg.PackVector(make([]uint32, wordCount), secagg.WholeBitWidth)))
 			<-sender.sum.done

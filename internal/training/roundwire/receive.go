@@ -46,6 +46,9 @@ type UploadTarget struct {
 	// Lock has capacity 1, and holds a value while the vector is being read. With one for each sender
 	// and attempt, a sender holds one buffer however many connections it opens.
 	Lock chan struct{}
+	// Tracker learns that an upload of ClientIndexes is in progress.
+	Tracker       *UploadTracker
+	ClientIndexes []uint32
 	// AddVector receives the complete vector, and must not retain it.
 	AddVector func(vector secagg.Vector) (*pomonav1.UploadResponse, error)
 }
@@ -116,6 +119,7 @@ func receiveUpload(
 		)
 	}
 
+	defer target.Tracker.StartUpload(target.ClientIndexes)()
 	body.suspendDeadline()
 	select {
 	case target.Lock <- struct{}{}:

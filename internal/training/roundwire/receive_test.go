@@ -3,6 +3,7 @@ package roundwire
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -25,11 +26,16 @@ func TestUploadHoldsItsOwnersSharesUntilItEnds(t *testing.T) {
 			}
 		}
 	}
+	tracker := NewUploadTracker(time.Time{}, GracePeriod, nil)
+	tracker.AddClient(0)
 	authorizeUpload := func(identity.Principal, *pomonav1.UploadHeader) (*UploadTarget, error) {
 		return &UploadTarget{
-			WordCount: 2, Hospital: "north", Lock: make(chan struct{}, 1),
+			WordCount: 2, Hospital: "north", Lock: make(chan struct{}, 1), Tracker: tracker, ClientIndexes: []uint32{0},
 			AddVector: func(secagg.Vector) (*pomonav1.UploadResponse, error) {
 				checkShares(true)
+				if uploadCount := tracker.clientsByIndex[0].uploadCount; uploadCount != 1 {
+					t.Errorf("the tracker has %d uploads in progress, expected 1", uploadCount)
+				}
 				return &pomonav1.UploadResponse{Added: true}, nil
 			},
 		}, nil

@@ -195,6 +195,19 @@ func (round *Round) FixSurvivors() (survived []bool) {
 	round.mutex.Lock()
 	defer round.mutex.Unlock()
 	round.isClosed = true
+	return round.listSurvivorsLocked()
+}
+
+// CheckSurvivors returns what FixSurvivors and the error that Close would return now, and leaves the round open.
+func (round *Round) CheckSurvivors() (survived []bool, err error) {
+	round.mutex.Lock()
+	survived = round.listSurvivorsLocked()
+	round.mutex.Unlock()
+	_, err = checkSurvivors(round.roster, round.neighbors, survived, round.context.Parameters.MinHonestSurvivors)
+	return survived, err
+}
+
+func (round *Round) listSurvivorsLocked() (survived []bool) {
 	for _, sealed := range round.sealedShares {
 		survived = append(survived, sealed != nil)
 	}

@@ -44,6 +44,9 @@ const (
 	// AggregatorServiceGetClientKeysProcedure is the fully-qualified name of the AggregatorService's
 	// GetClientKeys RPC.
 	AggregatorServiceGetClientKeysProcedure = "/pomona.v1.AggregatorService/GetClientKeys"
+	// AggregatorServicePostponeUploadProcedure is the fully-qualified name of the AggregatorService's
+	// PostponeUpload RPC.
+	AggregatorServicePostponeUploadProcedure = "/pomona.v1.AggregatorService/PostponeUpload"
 )
 
 // AggregatorServiceClient is a client for the pomona.v1.AggregatorService service.
@@ -60,6 +63,9 @@ type AggregatorServiceClient interface {
 	Join(context.Context, *v1.JoinRequest) (*v1.JoinResponse, error)
 	// Returns the signed keys of clients in an attempt's roster.
 	GetClientKeys(context.Context, *v1.GetClientKeysRequest) (*v1.GetClientKeysResponse, error)
+	// Withdraws the send_delay of an admitted client, which is then awaited until
+	// the upload deadline. A relay may call it for its hospital's clients.
+	PostponeUpload(context.Context, *v1.PostponeUploadRequest) (*v1.PostponeUploadResponse, error)
 }
 
 // NewAggregatorServiceClient constructs a client for the pomona.v1.AggregatorService service. By
@@ -97,15 +103,22 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(aggregatorServiceMethods.ByName("GetClientKeys")),
 			connect.WithClientOptions(opts...),
 		),
+		postponeUpload: connect.NewClient[v1.PostponeUploadRequest, v1.PostponeUploadResponse](
+			httpClient,
+			baseURL+AggregatorServicePostponeUploadProcedure,
+			connect.WithSchema(aggregatorServiceMethods.ByName("PostponeUpload")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // aggregatorServiceClient implements AggregatorServiceClient.
 type aggregatorServiceClient struct {
-	awaitAttempt  *connect.Client[v1.AwaitAttemptRequest, v1.AwaitAttemptResponse]
-	awaitModel    *connect.Client[v1.AwaitModelRequest, v1.AwaitModelResponse]
-	join          *connect.Client[v1.JoinRequest, v1.JoinResponse]
-	getClientKeys *connect.Client[v1.GetClientKeysRequest, v1.GetClientKeysResponse]
+	awaitAttempt   *connect.Client[v1.AwaitAttemptRequest, v1.AwaitAttemptResponse]
+	awaitModel     *connect.Client[v1.AwaitModelRequest, v1.AwaitModelResponse]
+	join           *connect.Client[v1.JoinRequest, v1.JoinResponse]
+	getClientKeys  *connect.Client[v1.GetClientKeysRequest, v1.GetClientKeysResponse]
+	postponeUpload *connect.Client[v1.PostponeUploadRequest, v1.PostponeUploadResponse]
 }
 
 // AwaitAttempt calls pomona.v1.AggregatorService.AwaitAttempt.
@@ -144,6 +157,15 @@ func (c *aggregatorServiceClient) GetClientKeys(ctx context.Context, req *v1.Get
 	return nil, err
 }
 
+// PostponeUpload calls pomona.v1.AggregatorService.PostponeUpload.
+func (c *aggregatorServiceClient) PostponeUpload(ctx context.Context, req *v1.PostponeUploadRequest) (*v1.PostponeUploadResponse, error) {
+	response, err := c.postponeUpload.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AggregatorServiceHandler is an implementation of the pomona.v1.AggregatorService service.
 type AggregatorServiceHandler interface {
 	// Waits up to 60 s for an attempt that clients can join. An attempt opens
@@ -158,6 +180,9 @@ type AggregatorServiceHandler interface {
 	Join(context.Context, *v1.JoinRequest) (*v1.JoinResponse, error)
 	// Returns the signed keys of clients in an attempt's roster.
 	GetClientKeys(context.Context, *v1.GetClientKeysRequest) (*v1.GetClientKeysResponse, error)
+	// Withdraws the send_delay of an admitted client, which is then awaited until
+	// the upload deadline. A relay may call it for its hospital's clients.
+	PostponeUpload(context.Context, *v1.PostponeUploadRequest) (*v1.PostponeUploadResponse, error)
 }
 
 // NewAggregatorServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -191,6 +216,12 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 		connect.WithSchema(aggregatorServiceMethods.ByName("GetClientKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
+	aggregatorServicePostponeUploadHandler := connect.NewUnaryHandlerSimple(
+		AggregatorServicePostponeUploadProcedure,
+		svc.PostponeUpload,
+		connect.WithSchema(aggregatorServiceMethods.ByName("PostponeUpload")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/pomona.v1.AggregatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AggregatorServiceAwaitAttemptProcedure:
@@ -201,6 +232,8 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 			aggregatorServiceJoinHandler.ServeHTTP(w, r)
 		case AggregatorServiceGetClientKeysProcedure:
 			aggregatorServiceGetClientKeysHandler.ServeHTTP(w, r)
+		case AggregatorServicePostponeUploadProcedure:
+			aggregatorServicePostponeUploadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -224,4 +257,8 @@ func (UnimplementedAggregatorServiceHandler) Join(context.Context, *v1.JoinReque
 
 func (UnimplementedAggregatorServiceHandler) GetClientKeys(context.Context, *v1.GetClientKeysRequest) (*v1.GetClientKeysResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.AggregatorService.GetClientKeys is not implemented"))
+}
+
+func (UnimplementedAggregatorServiceHandler) PostponeUpload(context.Context, *v1.PostponeUploadRequest) (*v1.PostponeUploadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.AggregatorService.PostponeUpload is not implemented"))
 }

@@ -48,6 +48,9 @@ const (
 	// JoinBatchServiceJoinBatchProcedure is the fully-qualified name of the JoinBatchService's
 	// JoinBatch RPC.
 	JoinBatchServiceJoinBatchProcedure = "/pomona.v1.JoinBatchService/JoinBatch"
+	// JoinBatchServiceReportOverdueClientProcedure is the fully-qualified name of the
+	// JoinBatchService's ReportOverdueClient RPC.
+	JoinBatchServiceReportOverdueClientProcedure = "/pomona.v1.JoinBatchService/ReportOverdueClient"
 )
 
 // RelayServiceClient is a client for the pomona.v1.RelayService service.
@@ -231,6 +234,10 @@ type JoinBatchServiceClient interface {
 	// Is Join for several clients of the relay's hospital. If any of them needs
 	// its signed key, the call returns without waiting for the admission.
 	JoinBatch(context.Context, *v1.JoinBatchRequest) (*v1.JoinBatchResponse, error)
+	// Says that a client has been silent for 0.5 s since its send_delay passed.
+	// The aggregator ignores the send_delay of a relayed join, because the relay
+	// may hold that client's vector.
+	ReportOverdueClient(context.Context, *v1.ReportOverdueClientRequest) (*v1.ReportOverdueClientResponse, error)
 }
 
 // NewJoinBatchServiceClient constructs a client for the pomona.v1.JoinBatchService service. By
@@ -250,12 +257,19 @@ func NewJoinBatchServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(joinBatchServiceMethods.ByName("JoinBatch")),
 			connect.WithClientOptions(opts...),
 		),
+		reportOverdueClient: connect.NewClient[v1.ReportOverdueClientRequest, v1.ReportOverdueClientResponse](
+			httpClient,
+			baseURL+JoinBatchServiceReportOverdueClientProcedure,
+			connect.WithSchema(joinBatchServiceMethods.ByName("ReportOverdueClient")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // joinBatchServiceClient implements JoinBatchServiceClient.
 type joinBatchServiceClient struct {
-	joinBatch *connect.Client[v1.JoinBatchRequest, v1.JoinBatchResponse]
+	joinBatch           *connect.Client[v1.JoinBatchRequest, v1.JoinBatchResponse]
+	reportOverdueClient *connect.Client[v1.ReportOverdueClientRequest, v1.ReportOverdueClientResponse]
 }
 
 // JoinBatch calls pomona.v1.JoinBatchService.JoinBatch.
@@ -267,11 +281,24 @@ func (c *joinBatchServiceClient) JoinBatch(ctx context.Context, req *v1.JoinBatc
 	return nil, err
 }
 
+// ReportOverdueClient calls pomona.v1.JoinBatchService.ReportOverdueClient.
+func (c *joinBatchServiceClient) ReportOverdueClient(ctx context.Context, req *v1.ReportOverdueClientRequest) (*v1.ReportOverdueClientResponse, error) {
+	response, err := c.reportOverdueClient.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // JoinBatchServiceHandler is an implementation of the pomona.v1.JoinBatchService service.
 type JoinBatchServiceHandler interface {
 	// Is Join for several clients of the relay's hospital. If any of them needs
 	// its signed key, the call returns without waiting for the admission.
 	JoinBatch(context.Context, *v1.JoinBatchRequest) (*v1.JoinBatchResponse, error)
+	// Says that a client has been silent for 0.5 s since its send_delay passed.
+	// The aggregator ignores the send_delay of a relayed join, because the relay
+	// may hold that client's vector.
+	ReportOverdueClient(context.Context, *v1.ReportOverdueClientRequest) (*v1.ReportOverdueClientResponse, error)
 }
 
 // NewJoinBatchServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -287,10 +314,18 @@ func NewJoinBatchServiceHandler(svc JoinBatchServiceHandler, opts ...connect.Han
 		connect.WithSchema(joinBatchServiceMethods.ByName("JoinBatch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	joinBatchServiceReportOverdueClientHandler := connect.NewUnaryHandlerSimple(
+		JoinBatchServiceReportOverdueClientProcedure,
+		svc.ReportOverdueClient,
+		connect.WithSchema(joinBatchServiceMethods.ByName("ReportOverdueClient")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/pomona.v1.JoinBatchService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case JoinBatchServiceJoinBatchProcedure:
 			joinBatchServiceJoinBatchHandler.ServeHTTP(w, r)
+		case JoinBatchServiceReportOverdueClientProcedure:
+			joinBatchServiceReportOverdueClientHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -302,4 +337,8 @@ type UnimplementedJoinBatchServiceHandler struct{}
 
 func (UnimplementedJoinBatchServiceHandler) JoinBatch(context.Context, *v1.JoinBatchRequest) (*v1.JoinBatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.JoinBatchService.JoinBatch is not implemented"))
+}
+
+func (UnimplementedJoinBatchServiceHandler) ReportOverdueClient(context.Context, *v1.ReportOverdueClientRequest) (*v1.ReportOverdueClientResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pomona.v1.JoinBatchService.ReportOverdueClient is not implemented"))
 }

@@ -72,6 +72,9 @@ type ClientOptions struct {
 	// HasSeparateAgents gives each client what one agent process has: its own connections, long polls,
 	// downloads and caches. Otherwise a hospital's clients share them.
 	HasSeparateAgents bool
+	// HasFixedSendTimes has each client declare its training delay and send as an agent does by default, 15% to 31% of it later.
+	// Otherwise, and if it is a straggler, a client declares the longest usual delay and sends as soon as it has trained.
+	HasFixedSendTimes bool
 	// ReadInterval separates the budget reads. The default is defaultReadInterval.
 	ReadInterval time.Duration
 	// NamePrefix precedes the names of the studies and transactions, so that they differ from an earlier run's.
@@ -245,7 +248,6 @@ func (generator *Generator) issueConfig(principal identity.Principal, ledgerAddr
 		Logger:          generator.Logger,
 		RetryDelay:      retryDelay,
 		DiscardAccount:  true,
-		Timing:          client.Timing{SendImmediately: true},
 		WrapTransport:   func(next http.RoundTripper) http.RoundTripper { return &tracingTransport{generator, next} },
 	}
 	if generator.ListRelayAddresses != nil {

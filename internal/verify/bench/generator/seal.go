@@ -10,34 +10,33 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/bench/workload"
 )
 
-// sealUpdate builds a client's upload, describes its vector in record, and stores the noised,
-// unmasked vector in plaintext.
-func (round *round) sealUpdate(
-	ctx context.Context, update *client.Update, record *history.Client, plaintext *[]uint32,
-) (*client.Upload, error) {
+// addSignal adds the admitted patients' gradients to a client's update, and describes them in record.
+func (round *round) addSignal(update *client.Update, record *history.Client) error {
 	enrollment, admitted := round.generator.enrollment, update.GetAdmittedPatients()
-	signal := make([]float64, workload.SignalCoordinateCount)
+	countCoordinate := float64(len(admitted)) / 8
+	signal, squaredNorm := make([]float64, workload.SignalCoordinateCount), countCoordinate*countCoordinate
 	for coordinate, count := range enrollment.CountSignal(admitted) {
 		signal[coordinate] = float64(count)
+		squaredNorm += signal[coordinate] * signal[coordinate]
 	}
-	if err := update.AddClippedSumAt(0, signal, len(admitted)); err != nil {
-		return nil, err
+	record.InputSquaredNorm = squaredNorm
+	return update.AddClippedSumAt(0, signal, len(admitted))
+}
+
+// sealUpdate builds a client's upload, describes its vector in the member's record, and stores the noised,
+// unmasked vector in plaintext.
+func (pending *pendingUpload) sealUpdate(ctx context.Context, plaintext *[]uint32) (*client.Upload, error) {
+	record := &pending.member.Client
+	if !pending.hasFixedSendTime {
+		if err := pending.round.addSignal(pending.update, record); err != nil {
+			return nil, err
+		}
 	}
-	*plaintext = slices.Grow((*plaintext)[:0], round.ParameterCount+1)
-	upload, err := update.SealWithObserver(ctx, func(offset int, block client.Trace) {
+	*plaintext = slices.Grow((*plaintext)[:0], pending.round.ParameterCount+1)
+	return pending.update.SealWithObserver(ctx, func(offset int, block client.Trace) {
 		*plaintext = append(*plaintext, block.Noised...)
 		measureBlock(record, offset, block)
 	})
-	if err != nil {
-		return nil, err
-	}
-
-	countCoordinate := float64(len(admitted)) / 8
-	record.InputSquaredNorm = countCoordinate * countCoordinate
-	for _, value := range signal {
-		record.InputSquaredNorm += value * value
-	}
-	return upload, nil
 }
 
 // measureBlock adds the block that starts at coordinate offset to the statistics in record.

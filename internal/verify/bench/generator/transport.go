@@ -21,6 +21,8 @@ type requestTraceKey struct{}
 type requestTrace struct {
 	round   *round
 	attempt *attempt
+	// isSilent is set for a client that stops after its admission. It does not change.
+	isSilent bool
 	// isCaptured keeps each distinct request for a replay under replayCtx.
 	isCaptured    bool
 	replayCtx     context.Context
@@ -49,6 +51,10 @@ func isUpload(request *http.Request) bool {
 
 func (transport *tracingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	trace, _ := request.Context().Value(requestTraceKey{}).(*requestTrace)
+	if trace != nil && trace.isSilent && request.URL.Path == pomonav1connect.AggregatorServicePostponeUploadProcedure {
+		<-request.Context().Done()
+		return nil, errors.Join(request.Context().Err(), request.Body.Close())
+	}
 	// Other calls may be shared by a hospital's clients, and change no state.
 	if trace == nil || !isUpload(request) && request.URL.Path != pomonav1connect.AggregatorServiceJoinProcedure {
 		return transport.sendCounted(request, request.ContentLength)

@@ -30,10 +30,10 @@ var plaintextPool = sync.Pool{New: func() any { return new([]uint32) }}
 // pendingUpload is an admitted client's update, from the end of its training until the reply.
 type pendingUpload struct {
 	*requestTrace
-	member      *participant
-	update      *client.Update
-	dueTime     time.Duration
-	isTruncated bool
+	member                        *participant
+	update                        *client.Update
+	dueTime                       time.Duration
+	isTruncated, hasFixedSendTime bool
 }
 
 // buildUpload returns an upload and its plaintext from plaintextPool, or nil for both if the client sends nothing.
@@ -54,7 +54,7 @@ func (pending *pendingUpload) buildUpload(ctx context.Context) (*client.Upload, 
 	// The buffer is taken only now, because nothing bounds the number of uploads that wait above.
 	plaintext := plaintextPool.Get().(*[]uint32)
 	member.UploadDueTime, member.BuildStartTime = pending.dueTime, generator.getTime()
-	upload, err := round.sealUpdate(ctx, pending.update, &member.Client, plaintext)
+	upload, err := pending.sealUpdate(ctx, plaintext)
 	member.BuildEndTime = generator.getTime()
 	if err == nil {
 		return upload, plaintext
@@ -71,7 +71,7 @@ func (pending *pendingUpload) sendUpload(ctx context.Context) {
 	canRelayFail := generator.canRelayFail(identity.FormatHospitalName(int(member.Hospital)))
 	// A relay confirms an upload only after it has forwarded its sum, which can take until uploads close.
 	awaitsConfirmation := canRelayFail && len(generator.relayMeters) > 0
-	if !awaitsConfirmation {
+	if !awaitsConfirmation && !pending.hasFixedSendTime {
 		defer generator.acquireUploadPermit()()
 	}
 	memory.GrowStack()

@@ -194,7 +194,9 @@ type Client struct {
 	// UploadDueTime is when the simulated training ended, BuildStartTime and BuildEndTime enclose the building of
 	// the upload, and ConfirmationTime is when the client learned that the aggregator had it, also behind a relay.
 	UploadDueTime, BuildStartTime, BuildEndTime, ConfirmationTime time.Duration
-	RosterIndex                                                   uint16
+	// OverdueTime is when the service may stop waiting for the client, by what it has declared.
+	OverdueTime time.Duration
+	RosterIndex uint16
 	// Neighbors holds roster indexes. It is empty unless the tap saw the attempt's roster.
 	Neighbors     []uint16
 	AdmittedCount uint32

@@ -98,6 +98,9 @@ const (
 	NoDropout
 )
 
+// MaxUsualTrainingFraction is the longest training delay of a client that is no straggler, in periods.
+const MaxUsualTrainingFraction = 0.2
+
 // ClientPlan is what one client does in one round.
 type ClientPlan struct {
 	Dropout DropoutPoint
@@ -119,7 +122,7 @@ func (model *Model) PlanRound(roundIndex int) []ClientPlan {
 	plans := make([]ClientPlan, len(model.Clients))
 	for number, client := range model.Clients {
 		seed := delaySeed.Derive(number)
-		delayFraction := seed.ToRange(0.02, 0.2)
+		delayFraction := seed.ToRange(0.02, MaxUsualTrainingFraction)
 		if seed.Derive(0).ToFraction() < model.workload.StragglerFraction {
 			delayFraction = seed.ToRange(0.3, 1.2)
 		}

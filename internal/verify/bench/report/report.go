@@ -48,6 +48,13 @@ type Report struct {
 	// P50OverheadSeconds and P99OverheadSeconds are of the released rounds outside fault windows.
 	P50OverheadSeconds *float64 `json:"p50_overhead_s"`
 	P99OverheadSeconds *float64 `json:"p99_overhead_s"`
+	// P50RoundSeconds and P99RoundSeconds are from the scheduled start of those rounds until their version was read.
+	P50RoundSeconds *float64 `json:"p50_round_s"`
+	P99RoundSeconds *float64 `json:"p99_round_s"`
+	// SurvivorsPerRound is the mean of those rounds. OmittedClientCount counts their other clients whose upload was ready
+	// before the upload deadline.
+	SurvivorsPerRound  *float64 `json:"survivors_per_round"`
+	OmittedClientCount int      `json:"omitted_client_count"`
 	// DirectP99Millis is from the scheduled arrival to the commit or denial, outside fault windows. A failure counts as
 	// at least 10 s.
 	DirectP99Millis *float64 `json:"direct_p99_ms"`
@@ -206,7 +213,8 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 		outside                   onTimeCount
 		inside                    = make([]onTimeCount, len(record.Faults))
 		overheads, faultOverheads []float64
-		joinSeconds               []float64
+		joinSeconds, roundSeconds []float64
+		survivorCount             int
 		onTimePatientCount        uint64
 	)
 	for _, round := range rounds {
@@ -241,6 +249,9 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 		report.ReleasedRoundCount++
 		if isOutside {
 			overheads = append(overheads, round.Overhead.Seconds())
+			roundSeconds = append(roundSeconds, (round.ReadableTime - round.Start).Seconds())
+			survivorCount += round.SurvivorCount
+			report.OmittedClientCount += round.OmittedCount
 		} else if startsInside {
 			faultOverheads = append(faultOverheads, round.Overhead.Seconds())
 		}
@@ -251,6 +262,8 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 		report.FaultOnTimeFractions = append(report.FaultOnTimeFractions, computeRatio(count.onTime, count.required))
 	}
 	report.P50OverheadSeconds, report.P99OverheadSeconds = ComputeQuantile(overheads, 0.5), ComputeQuantile(overheads, 0.99)
+	report.P50RoundSeconds, report.P99RoundSeconds = ComputeQuantile(roundSeconds, 0.5), ComputeQuantile(roundSeconds, 0.99)
+	report.SurvivorsPerRound = computeRatio(survivorCount, len(roundSeconds))
 	report.FaultP99OverheadSeconds = ComputeQuantile(faultOverheads, 0.99)
 	report.JoinP99Seconds = ComputeQuantile(joinSeconds, 0.99)
 	serviceSeconds, releasedCount := record.Usage.ServiceCPUTime.Seconds(), float64(report.ReleasedRoundCount)

@@ -2,7 +2,6 @@ package report
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -27,7 +26,9 @@ type Round struct {
 	// ReadableTime, Overhead and PatientCount are zero unless a version was released.
 	ReadableTime, Overhead time.Duration
 	PatientCount           uint64
-	ReplayCount            int
+	// OmittedCount counts the clients that had their upload ready before the deadline, and are not among the SurvivorCount.
+	SurvivorCount, OmittedCount int
+	ReplayCount                 int
 	// JoinSeconds has, for each client of the first attempt that any joined, the time from Start until
 	// it sent the last try of its join.
 	JoinSeconds []float64
@@ -69,6 +70,7 @@ func ListRounds(definition *workload.Workload, record *history.History, models [
 				if version := modelRecord.FindFirstRead(attempt.ID.Round); version != nil && attempt.IsCharged() {
 					result.ReadableTime, result.PatientCount = version.Time, attempt.Contributed.GetCardinality()
 					result.Overhead = computeOverhead(model, attempt, position > 0, version.Time)
+					result.SurvivorCount, result.OmittedCount = countSurvivors(attempt)
 				}
 			}
 			result.Description = fmt.Sprintf("model %d at %.2f s: readable at %.2f s; attempts %q",
@@ -109,6 +111,18 @@ func hasEnoughClients(definition *workload.Workload, faults []history.Fault, mod
 		100*otherCompletingCount >= minOtherCompletingPercent*otherCount
 }
 
+func countSurvivors(attempt *history.Attempt) (survivorCount, omittedCount int) {
+	for index := range attempt.Clients {
+		switch client := &attempt.Clients[index]; {
+		case client.IsSurvivor:
+			survivorCount++
+		case client.Upload > history.UploadTruncated && client.BuildEndTime < attempt.UploadDeadline:
+			omittedCount++
+		}
+	}
+	return survivorCount, omittedCount
+}
+
 // computeOverhead returns the part of a round's duration that was not spent waiting for clients.
 func computeOverhead(model *population.Model, attempt *history.Attempt, isRetry bool, readableTime time.Duration) time.Duration {
 	start := model.GetScheduledStart(attempt.RoundIndex)
@@ -121,10 +135,15 @@ func computeOverhead(model *population.Model, attempt *history.Attempt, isRetry 
 	if isRetry {
 		uploadClose = attempt.UploadDeadline
 	}
-	isAnyMissing := slices.ContainsFunc(attempt.Clients,
-		func(client history.Client) bool { return client.AdmissionTime != 0 && !client.IsSurvivor })
-	if _, lastUpload := attempt.GetTimeRange((*history.Client).GetUploadTime); !isAnyMissing || readableTime < uploadClose {
-		uploadClose = min(uploadClose, lastUpload, readableTime)
+	_, lastWait := attempt.GetTimeRange((*history.Client).GetUploadTime)
+	isAnyMissing := false
+	for index := range attempt.Clients {
+		if client := &attempt.Clients[index]; client.AdmissionTime != 0 && !client.IsSurvivor {
+			isAnyMissing, lastWait = true, max(lastWait, client.OverdueTime)
+		}
+	}
+	if !isAnyMissing || readableTime < uploadClose {
+		uploadClose = min(uploadClose, lastWait, readableTime)
 	}
 	return admissionOverhead + readableTime - uploadClose
 }

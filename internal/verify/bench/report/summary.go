@@ -53,6 +53,9 @@ func (report *Report) WriteSummary(writer io.Writer) error {
 		FormatFigure("%.1f s", report.MaxReleaseGapSeconds), report.MinStudyReleaseCount)
 	fmt.Fprintf(table, "on time\t%s\n", FormatFigure("%.4f", report.OnTimeFraction))
 	fmt.Fprintf(table, "admitted\t%s\n", FormatFigure("%.4f", report.AdmissionFraction))
+	fmt.Fprintf(table, "round time\tp50 %s, p99 %s, with %s survivors; %d ready clients omitted in all\n",
+		FormatFigure("%.2f s", report.P50RoundSeconds), FormatFigure("%.2f s", report.P99RoundSeconds),
+		FormatFigure("%.2f", report.SurvivorsPerRound), report.OmittedClientCount)
 	fmt.Fprintf(table, "overhead\tp50 %s, p99 %s\n",
 		FormatFigure("%.3f s", report.P50OverheadSeconds), FormatFigure("%.3f s", report.P99OverheadSeconds))
 	fmt.Fprintf(table, "direct transactions\t%d, p99 %s\n",

@@ -1,0 +1,49 @@
+# Ending a round without its silent clients
+
+## Problem
+
+A [full-size round](full-size-runs.md) took 18.4 s against a limit of 7.0. Every client had the model after 0.09 s, and the last upload reached its relay after 9.26 s. But about 25 of 2,000 clients never join
+and 50 go silent afterwards, so joining always lasted its 3 s and uploads their 18 s. That also left too little of a 30 s slot for a retry, and set the pace of every study without a period.
+
+Two conditions bound any change. Timing must reveal nothing about a patient, and a client that is counted with the full wait should still be counted.
+
+## The rule
+
+An agent [fixes its send time before training](fixed-send-time.md), from public values. Its join now declares the latest such time, as a delay from the admission.
+The aggregator closes once every missing client is 1.25 s past its time and has no upload in progress.
+
+That alone would drop clients that are counted today. Each of these has one answer:
+
+| A client is late because | Answer |
+| --- | --- |
+| Its download, its neighbors' keys, its account's sync or its sealing is slow; it has `SendImmediately` and overruns; or its upload failed and is being repeated | It **postpones**, with one small call, and is awaited until the deadline as before |
+| Its link is congested, so the postponement would be late too | It adds twice its last upload's duration to what it declares |
+| The admission was slow to arrive | It sees that from the two deadlines that it was sent, and counts its time from earlier |
+| Its vector is in a relay's sum, or its relay has failed | Only the relay's report makes a relayed client overdue. A silent relay leaves the full wait. |
+| The server was paused, and has not read the request | A timer that fires late starts the grace period again |
+| A network fault has silenced many | Uploads close early only without one client or a tenth, and only if the round passes. After one refusal the attempt waits for all. Otherwise the first clients to recover would reach the threshold, and exclude the rest. |
+| It has an earlier release | It declares nothing |
+
+Evaluations and statistics declare nothing, because no later round would count the client.
+
+**What remains:** a client whose process or network is silent from before its send time until 1.25 s after its declared time, and returns before the deadline. It was counted, and now misses that round, uncharged.
+No rule that ends the wait can avoid that, because until it returns it is the same as a client that has crashed. The 1.25 s cover the pause of 1 s that the training time already tolerates, and a round trip.
+
+## What the service learns
+
+- **The declared time** is a function of the study, the hospital's declaration, the count of late dropouts, and the last upload's duration in steps of 250 ms. Arrivals showed the first three already.
+  It is the upper end of the random range, and not the draw. With the exact planned time, the service could measure a delay of milliseconds that an unfinished patient's call causes.
+- **A postponement** is sent before the trainer starts, or after the latest send time by a client that will upload. A dropout is decided at the training deadline, which is earlier, so every dropout is silent, whenever and
+  why its trainer failed. A slow download first postponed from its timer, which would have fired during training, and so shown whether the trainer had failed by then.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Heartbeats while training | They would stop when a trainer fails, and their jitter follows the trainer's load. They also cost about 6,000 calls a round. |
+| A renewal with a new time, instead of one postponement | It saves time only if a client is late and then also goes silent. One state is simpler. |
+| The aggregator times relayed clients itself | A relay that dies with vectors in its sum takes 1.5 s to detect, and all of its clients would be dropped. |
+| The relay holds its sum for the whole grace period | Its transfer, 0.8 s if all relays send together, would follow the wait instead of overlapping it. It forwards after 0.5 s. |
+| A report when the relay's last client has arrived | The aggregator's share of the grace period would follow the last upload. Each client is reported by itself. |
+| A grace period of 0.75 s | It gains 0.5 s, and drops a client after a pause of 0.6 s or two lost packets. |
+| Shorter timeouts, or closing at 95% | [Rejected before](where-the-time-goes.md#the-main-job-at-full-size) |

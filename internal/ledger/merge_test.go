@@ -163,3 +163,16 @@ func TestMergedPersonKeepsTheStricterCeiling(t *testing.T) {
 	checkEqual(t, "charged_count above the duplicate's ceiling", f.chargeTokens("after", 1, f.tokens[0]), 0)
 	checkEqual(t, "charged_count within the duplicate's ceiling", f.chargeTokens("small", 0.1, f.tokens[0]), 1)
 }
+
+func TestMergedPersonKeepsTheDuplicatesFloor(t *testing.T) {
+	t.Parallel()
+	f, duplicate := startFixture(t, smallTopology), makeTokens(patientCount, 1)[0]
+	testutil.Must(f.operator.CreatePolicy(f.ctx, newPolicyRequest("reserved", 100*capacityUnits)))
+	testutil.Must(f.operator.UpdatePolicy(f.ctx, &pomonav1.UpdatePolicyRequest{Name: "reserved", TransactionFloor: new(0.5)}))
+	f.enrollWithPriorSpend("reserved", duplicate, 0)
+	f.mergeTokens(f.tokens[0], duplicate)
+	// Each transaction costs 0.29 of the kept token's capacity.
+	checkEqual(t, "charged_count above the floor", f.chargeTokens("first", 1, f.tokens[:2]...), 2)
+	checkEqual(t, "charged_count below the floor", f.chargeTokens("second", 1, f.tokens[:2]...), 1)
+	checkEqual(t, "charged_count of a sampled transaction", f.chargeTokens("third", 0.99, f.tokens[:2]...), 1)
+}

@@ -68,6 +68,7 @@ func (protocol *Protocol) Reserve(
 		Id:                &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: opened.Reservation.Sequence},
 		CostUnits:         opened.Reservation.CostUnits,
 		FloorUnits:        opened.Reservation.FloorUnits,
+		FloorBillionths:   opened.Reservation.FloorBillionths,
 		TransactionDigest: decision.HashTransactionID(opened.Outcome.GetTransaction()),
 	})
 	protocol.environment.RunCalls(router.WithOverloadRetry(ctx), calls)
@@ -93,6 +94,7 @@ func appendReserveCalls(
 		current.reserve = statev1.Reserve{
 			Id: template.Id, CostUnits: template.CostUnits, PatientSet: part.PatientSet,
 			TransactionDigest: template.TransactionDigest, FloorUnits: template.FloorUnits, Speculative: template.Speculative,
+			FloorBillionths: template.FloorBillionths,
 		}
 		current.command.Operation, current.operation.Reserve = &current.operation, &current.reserve
 		calls = append(calls, router.Call{

@@ -41,6 +41,7 @@ func (batcher *Batcher) ReserveTransaction(
 		calls := appendReserveCalls(nil, cohort.encodeShards(open.Shards), TransactionShardTimeout, &statev1.Reserve{
 			Id:        &statev1.HoldID{DecisionGroup: id.GetIndex(), Sequence: sequence},
 			CostUnits: open.CostUnits, FloorUnits: open.FloorUnits, TransactionDigest: decision.HashTransactionID(open.Id), Speculative: true,
+			FloorBillionths: open.FloorBillionths,
 		})
 		reportOpening = batcher.runReserves(ctx, calls)
 		open.Granted = &statev1.GrantedOpening{Sequence: sequence, SearchedRecordCount: searchedRecordCount}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -76,6 +77,17 @@ func computeFloorUnits(policies []*pomonav1.Policy) (floorUnits []uint64) {
 		}
 	}
 	return floorUnits
+}
+
+// listFloorBillionths returns the floors as shares, by policy ID, or nil if none can bind a patient of another policy.
+func (service *Service) listFloorBillionths(policies []*pomonav1.Policy) (billionths []uint64) {
+	for id, policy := range policies {
+		if policy.TransactionFloor > 0 && len(policies) > 1 && service.members.Placements.GetClusterVersion() >= clusterversion.Fifth {
+			billionths = append(billionths, make([]uint64, id+1-len(billionths))...)
+			billionths[id] = uint64(math.Round(policy.TransactionFloor * accounting.ShareDenominator))
+		}
+	}
+	return billionths
 }
 
 // publishPolicies makes a change take effect before its call returns. A node that lacks a new policy has no cost for it, and

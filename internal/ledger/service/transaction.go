@@ -119,17 +119,18 @@ func (service *Service) reserveBudget(
 		}
 	}
 	reservation, err := service.coordinator.ReserveDirectTransaction(markSampling(ctx, request.Mechanism), group, &statev1.OpenTransaction{
-		Id:             id,
-		RequestDigest:  hashRequest(request),
-		CostUnits:      costUnits,
-		FloorUnits:     computeFloorUnits(policies),
-		PolicyVersion:  policycache.ComputeVersion(policies),
-		Shards:         shards,
-		MinShardCount:  uint32(cohort.GetMinShardCount()),
-		TimeoutMs:      uint64(timeout.Milliseconds()),
-		WallTimeUnixMs: time.Now().UnixMilli(),
-		Actor:          getActor(ctx),
-		Sampled:        isSampled(request.Mechanism),
+		Id:              id,
+		RequestDigest:   hashRequest(request),
+		CostUnits:       costUnits,
+		FloorUnits:      computeFloorUnits(policies),
+		FloorBillionths: service.listFloorBillionths(policies),
+		PolicyVersion:   policycache.ComputeVersion(policies),
+		Shards:          shards,
+		MinShardCount:   uint32(cohort.GetMinShardCount()),
+		TimeoutMs:       uint64(timeout.Milliseconds()),
+		WallTimeUnixMs:  time.Now().UnixMilli(),
+		Actor:           getActor(ctx),
+		Sampled:         isSampled(request.Mechanism),
 	}, cohort, service.members.Placements.GetClusterVersion())
 	if err != nil {
 		return nil, err

@@ -1610,6 +1610,7 @@ type Reservation struct {
 	Presumed []*ShardPatients `protobuf:"bytes,40,rep,name=presumed,proto3" json:"presumed,omitempty"`
 	// As in Reserve.
 	FloorUnits      []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
+	FloorBillionths []uint64 `protobuf:"varint,92,rep,packed,name=floor_billionths,json=floorBillionths,proto3" json:"floor_billionths,omitempty"`
 	CountsExhausted bool     `protobuf:"varint,91,opt,name=counts_exhausted,json=countsExhausted,proto3" json:"counts_exhausted,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1683,6 +1684,13 @@ func (x *Reservation) GetPresumed() []*ShardPatients {
 func (x *Reservation) GetFloorUnits() []uint64 {
 	if x != nil {
 		return x.FloorUnits
+	}
+	return nil
+}
+
+func (x *Reservation) GetFloorBillionths() []uint64 {
+	if x != nil {
+		return x.FloorBillionths
 	}
 	return nil
 }
@@ -2205,7 +2213,8 @@ type OpenTransaction struct {
 	// shards have room in their queues of decisions.
 	MinShardCount uint32 `protobuf:"varint,37,opt,name=min_shard_count,json=minShardCount,proto3" json:"min_shard_count,omitempty"`
 	// As in Reserve.
-	FloorUnits []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
+	FloorUnits      []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
+	FloorBillionths []uint64 `protobuf:"varint,92,rep,packed,name=floor_billionths,json=floorBillionths,proto3" json:"floor_billionths,omitempty"`
 	// Set from version 4, if the proposer has reserved before this command.
 	Granted       *GrantedOpening `protobuf:"bytes,60,opt,name=granted,proto3" json:"granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2329,6 +2338,13 @@ func (x *OpenTransaction) GetMinShardCount() uint32 {
 func (x *OpenTransaction) GetFloorUnits() []uint64 {
 	if x != nil {
 		return x.FloorUnits
+	}
+	return nil
+}
+
+func (x *OpenTransaction) GetFloorBillionths() []uint64 {
+	if x != nil {
+		return x.FloorBillionths
 	}
 	return nil
 }
@@ -6048,7 +6064,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\aSubject\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x14.pomona.v1.AttemptIDH\x00R\aattempt\x12<\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.pomona.v1.TransactionIDH\x00R\vtransactionB\x06\n" +
-	"\x04kind\"\xa4\x02\n" +
+	"\x04kind\"\xcf\x02\n" +
 	"\vReservation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -6058,6 +6074,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\bpresumed\x18( \x03(\v2\x1e.pomona.state.v1.ShardPatientsR\bpresumed\x12\x1f\n" +
 	"\vfloor_units\x18Z \x03(\x04R\n" +
 	"floorUnits\x12)\n" +
+	"\x10floor_billionths\x18\\ \x03(\x04R\x0ffloorBillionths\x12)\n" +
 	"\x10counts_exhausted\x18[ \x01(\bR\x0fcountsExhausted\"\xc0\x01\n" +
 	"\rShardPatients\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
@@ -6096,7 +6113,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x10recovered_models\x18\x02 \x03(\v2\x1c.pomona.state.v1.ModelRecordR\x0frecoveredModels\x124\n" +
 	"\x16unrecorded_round_count\x18\x03 \x01(\x04R\x14unrecordedRoundCount\x122\n" +
 	"\x15unrecorded_cost_units\x18\x04 \x03(\x04R\x13unrecordedCostUnits\x12>\n" +
-	"\x0foptimizer_state\x18\x06 \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerStateJ\x04\b\x05\x10\x06\"\xba\x04\n" +
+	"\x0foptimizer_state\x18\x06 \x01(\v2\x15.pomona.state.v1.BlobR\x0eoptimizerStateJ\x04\b\x05\x10\x06\"\xe5\x04\n" +
 	"\x0fOpenTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.pomona.v1.TransactionIDR\x02id\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x1d\n" +
@@ -6113,7 +6130,8 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0epolicy_version\x18$ \x01(\x04R\rpolicyVersion\x12&\n" +
 	"\x0fmin_shard_count\x18% \x01(\rR\rminShardCount\x12\x1f\n" +
 	"\vfloor_units\x18Z \x03(\x04R\n" +
-	"floorUnits\x129\n" +
+	"floorUnits\x12)\n" +
+	"\x10floor_billionths\x18\\ \x03(\x04R\x0ffloorBillionths\x129\n" +
 	"\agranted\x18< \x01(\v2\x1f.pomona.state.v1.GrantedOpeningR\agranted\"\x8e\x01\n" +
 	"\x0eGrantedOpening\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +

@@ -1353,6 +1353,9 @@ type Reserve struct {
 	// For a direct transaction, by policy ID: a patient is denied unless this much
 	// remains after the cost.
 	FloorUnits []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
+	// From version 5: the same floors as shares, for the kept tokens that have a
+	// duplicate under that policy.
+	FloorBillionths []uint64 `protobuf:"varint,94,rep,packed,name=floor_billionths,json=floorBillionths,proto3" json:"floor_billionths,omitempty"`
 	// The result has exhausted_count.
 	CountsExhausted bool `protobuf:"varint,91,opt,name=counts_exhausted,json=countsExhausted,proto3" json:"counts_exhausted,omitempty"`
 	// Only in a stored hold, so that a repeated command gets the same result.
@@ -1458,6 +1461,13 @@ func (x *Reserve) GetSpeculative() bool {
 func (x *Reserve) GetFloorUnits() []uint64 {
 	if x != nil {
 		return x.FloorUnits
+	}
+	return nil
+}
+
+func (x *Reserve) GetFloorBillionths() []uint64 {
+	if x != nil {
+		return x.FloorBillionths
 	}
 	return nil
 }
@@ -4632,7 +4642,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0e_patient_index\"K\n" +
 	"\x06HoldID\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdd\x03\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x88\x04\n" +
 	"\aReserve\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.pomona.state.v1.HoldIDR\x02id\x12\x1d\n" +
 	"\n" +
@@ -4648,6 +4658,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\vspeculative\x18) \x01(\bR\vspeculative\x12\x1f\n" +
 	"\vfloor_units\x18Z \x03(\x04R\n" +
 	"floorUnits\x12)\n" +
+	"\x10floor_billionths\x18^ \x03(\x04R\x0ffloorBillionths\x12)\n" +
 	"\x10counts_exhausted\x18[ \x01(\bR\x0fcountsExhausted\x12'\n" +
 	"\x0fexhausted_count\x18\\ \x01(\x04R\x0eexhaustedCount\x12\x1d\n" +
 	"\n" +

@@ -14,11 +14,12 @@ import (
 
 // HaveEqualTerms reports whether two speculative Reserve commands can share a batch.
 func HaveEqualTerms(first, second *statev1.Reserve) bool {
-	return slices.Equal(first.CostUnits, second.CostUnits) && slices.Equal(first.FloorUnits, second.FloorUnits)
+	return slices.Equal(first.CostUnits, second.CostUnits) && slices.Equal(first.FloorUnits, second.FloorUnits) &&
+		slices.Equal(first.FloorBillionths, second.FloorBillionths)
 }
 
 func copyTerms(destination, source *statev1.Reserve) {
-	destination.CostUnits, destination.FloorUnits = source.GetCostUnits(), source.GetFloorUnits()
+	destination.CostUnits, destination.FloorUnits, destination.FloorBillionths = source.GetCostUnits(), source.GetFloorUnits(), source.GetFloorBillionths()
 }
 
 // AppendToBatch adds a speculative Reserve command to batch, whose other commands must have equal terms.

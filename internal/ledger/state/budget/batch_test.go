@@ -18,7 +18,7 @@ func TestBatchKeepsEveryFieldOfADirectReserve(t *testing.T) {
 	}
 	command := &statev1.Reserve{
 		Id: &statev1.HoldID{DecisionGroup: 3, Sequence: 9}, CostUnits: []uint64{1, 2}, FloorUnits: []uint64{5}, PatientSet: []byte("set"),
-		TransactionDigest: make([]byte, TransactionDigestSize), Speculative: true,
+		TransactionDigest: make([]byte, TransactionDigestSize), Speculative: true, FloorBillionths: []uint64{6},
 	}
 	fields := command.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
@@ -34,7 +34,10 @@ func TestBatchKeepsEveryFieldOfADirectReserve(t *testing.T) {
 	if expanded, err := ExpandBatch(&batch); err != nil || len(expanded) != 2 || !proto.Equal(&expanded[0], other) || !proto.Equal(&expanded[1], command) {
 		t.Errorf("batch {%v} does not expand to {%v} and {%v}; error is %v", &batch, other, command, err)
 	}
-	for _, different := range []*statev1.Reserve{{CostUnits: command.CostUnits}, {FloorUnits: command.FloorUnits}} {
+	for _, different := range []*statev1.Reserve{
+		{CostUnits: command.CostUnits, FloorBillionths: command.FloorBillionths}, {FloorUnits: command.FloorUnits, FloorBillionths: command.FloorBillionths},
+		{CostUnits: command.CostUnits, FloorUnits: command.FloorUnits},
+	} {
 		if HaveEqualTerms(batch.Terms, different) {
 			t.Errorf("{%v} can join a batch with the terms {%v}", different, batch.Terms)
 		}

@@ -5,7 +5,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
-// listBelowFloor returns, in ascending order, the patients of added who cannot pay its cost and keep its floor_units.
+// listBelowFloor returns, in ascending order, the patients of added who cannot pay its cost and keep its floors.
 func (shard *Shard) listBelowFloor(added *hold) (denied []patient.Index) {
 	if len(added.record.FloorUnits) == 0 {
 		return nil
@@ -13,7 +13,9 @@ func (shard *Shard) listBelowFloor(added *hold) (denied []patient.Index) {
 	neededUnits := accounting.AddUnitLists(added.record.CostUnits, added.record.FloorUnits)
 	for batch := range added.admitted.IterateBatches(&shard.batchBuffer) {
 		for _, index := range batch {
-			if shard.readBalance(index) < accounting.GetUnits(neededUnits, int(shard.policyIDs[patient.GetSlot(index)])) {
+			policyID, balance := int(shard.policyIDs[patient.GetSlot(index)]), shard.readBalance(index)
+			if balance < accounting.GetUnits(neededUnits, policyID) || len(added.record.FloorBillionths) > 0 &&
+				balance < accounting.AddUnits(accounting.GetUnits(added.record.CostUnits, policyID), shard.computeDuplicateFloorUnits(index, added.record.FloorBillionths)) {
 				denied = append(denied, index)
 			}
 		}

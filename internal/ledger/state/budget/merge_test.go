@@ -11,8 +11,6 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
-	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func makeMergeUpdate(number int, state *statev1.MergeState) *statev1.ShardCommand {
@@ -172,12 +170,18 @@ func TestEnrollmentOfAllHospitalsHasEverySlotAfterAMerge(t *testing.T) {
 }
 
 func TestKeptTokenKeepsItsDuplicatesFloor(t *testing.T) {
-	shard := newTestShard(t, 1)
-	versioned.WriteVersion(shard.store, clusterversion.Current)
-	shard.addDuplicatePolicies(patient.MakeIndex(testShardID, 0), []uint32{0})
-	command := makeReserve(0, 60, makeSet(0))
-	command.GetReserve().CostUnits[0], command.GetReserve().FloorUnits = 60, []uint64{50}
-	shard.mustApply(command)
-	units := shard.readBalance(patient.MakeIndex(testShardID, 0))
-	testutil.ExpectFailure(t, units < 50, "the patient has %d units left, expected the duplicate's floor of 50", units)
+	for _, testCase := range []struct{ withheldUnits, costUnits, expectedUnits uint64 }{{0, 50, 50}, {0, 51, 100}, {60, 20, 20}, {60, 21, 40}} {
+		shard := newTestShard(t, 2)
+		update := makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2, Finished: true, WithheldUnits: testCase.withheldUnits})
+		update.GetUpdateMerge().DuplicatePolicyIds = []uint32{0}
+		shard.mustApply(update)
+		versioned.WriteVersion(shard.store, clusterversion.Current)
+		shard.restart()
+		// The duplicate's policy has a far larger capacity, and a floor of half of it.
+		command := makeReserve(0, testCase.costUnits, makeSet(0, 1))
+		reserve := command.GetReserve()
+		reserve.CostUnits[0], reserve.FloorUnits, reserve.FloorBillionths = 1, []uint64{5000}, []uint64{500_000_000}
+		shard.mustApply(command)
+		shard.expectRemaining(testCase.expectedUnits, 100-testCase.costUnits)
+	}
 }

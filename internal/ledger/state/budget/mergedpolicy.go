@@ -6,6 +6,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
 
@@ -40,6 +41,22 @@ func (shard *Shard) addDuplicatePolicies(index patient.Index, policyIDs []uint32
 			shard.store.Set([]byte{duplicatePolicyPrefix, policyID}, patient.EncodeSet(kept))
 		}
 	}
+}
+
+// computeDuplicateFloorUnits returns the highest floor of the policies of a kept token's duplicates, or zero. Their units are
+// at other orders, so each floor is a share of the capacity that the merge has left to the person.
+func (shard *Shard) computeDuplicateFloorUnits(index patient.Index, floorBillionths []uint64) uint64 {
+	var maxBillionths uint64
+	for policyID, billionths := range floorBillionths[:min(len(floorBillionths), MaxPolicyCount)] {
+		if kept := shard.keptByDuplicatePolicy[uint8(policyID)]; kept != nil && kept.Contains(index) {
+			maxBillionths = max(maxBillionths, billionths)
+		}
+	}
+	if maxBillionths == 0 {
+		return 0
+	}
+	capacityUnits := shard.policies[shard.policyIDs[patient.GetSlot(index)]].CapacityUnits
+	return accounting.ScaleUnits(capacityUnits-min(capacityUnits, shard.readPriorSpend(index).Merge.GetWithheldUnits()), maxBillionths)
 }
 
 // selectExcludedPatients returns those whom a reservation of costUnits denies whatever their balance. The caller must

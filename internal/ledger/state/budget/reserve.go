@@ -94,7 +94,7 @@ func (shard *Shard) addHold(command *statev1.Reserve) (*hold, *statev1.ShardResu
 		added.admitted, excluded = patient.OpenPackedSet(added.admitted.EncodeWithout(belowFloor)), append(excluded, belowFloor...)
 	}
 	denied := shard.debitHold(added)
-	if command.FloorUnits = nil; command.CountsExhausted {
+	if command.FloorUnits, command.FloorBillionths = nil, nil; command.CountsExhausted {
 		command.ExhaustedCount = shard.countExhausted(denied, named.CountMembers(), command.CostUnits)
 		if shard.hasFifthVersion() {
 			command.HeldCount = uint64(len(denied)) - command.ExhaustedCount

@@ -102,6 +102,7 @@ func (group *Group) addDirectTransaction(
 		CostUnits:      command.CostUnits,
 	}, command.RequestDigest, reservation, command.TimeoutMs)
 	transaction.Actor, transaction.Sampled, reservation.FloorUnits = command.Actor, command.Sampled, command.FloorUnits
+	reservation.FloorBillionths = command.FloorBillionths
 	return transaction
 }
 

@@ -347,12 +347,18 @@ func TestSpendThatWasMovedBeforeAMergeIsListed(t *testing.T) {
 }
 
 func TestCorrectionIsInItsDuplicatesAccessLog(t *testing.T) {
-	ledger := newEnrolledLedger(t, clusterversion.Current, 1)
-	testutil.Must(ledger.enrollToken("north", highPolicy, 1, 4))
-	testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
-	testutil.Must(ledger.CorrectPriorSpend(t.Context(), &statev1.CorrectPriorSpend{
-		Patient: &statev1.ShardPatient{TokenDigest: makeTokenDigest(1)}, EntryId: ledger.getPriorSpend(1).Entries[0].Id, Caller: &statev1.Caller{Actor: "operator"},
-	}))
-	recordCount := ledger.countAccessRecords(pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CORRECTION, 1)
-	testutil.ExpectFailure(t, recordCount == 0, "the duplicate has %d records of the correction, expected 1", recordCount)
+	// A node of version 4 would refuse the command that names the duplicate.
+	for version, expectedCounts := range map[uint32][]int{clusterversion.Fourth: {1, 0}, clusterversion.Fifth: {1, 1}} {
+		ledger := newEnrolledLedger(t, version, 1)
+		testutil.Must(ledger.enrollToken("north", highPolicy, 1, 4))
+		testutil.Must(ledger.finishMerge(ledger.makeMerge(0, 1)))
+		testutil.Must(ledger.CorrectPriorSpend(t.Context(), &statev1.CorrectPriorSpend{
+			Patient: &statev1.ShardPatient{TokenDigest: makeTokenDigest(1)}, EntryId: ledger.getPriorSpend(1).Entries[0].Id, Caller: &statev1.Caller{Actor: "operator"},
+		}))
+		for number, expected := range expectedCounts {
+			if count := ledger.countAccessRecords(pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CORRECTION, number); count != expected {
+				t.Errorf("at version %d, token %d has %d records of the correction, expected %d", version, number, count, expected)
+			}
+		}
+	}
 }

@@ -27,7 +27,7 @@ func (protocol *Protocol) ConfirmPriorSpend(ctx context.Context, confirmation *s
 func (protocol *Protocol) moveUnrestated(ctx context.Context, duplicateDigest []byte, hospitals []string) (err error) {
 	for _, removes := range []bool{false, true} {
 		if err == nil && len(hospitals) > 0 {
-			_, err = protocol.callKeptToken(ctx, &statev1.ShardPatient{TokenDigest: duplicateDigest}, func(token *statev1.ShardPatient) router.Call {
+			_, err = protocol.callKeptToken(ctx, &statev1.ShardPatient{TokenDigest: duplicateDigest}, func(token *statev1.ShardPatient, _ []patient.Index) router.Call {
 				move := &statev1.MoveUnrestated{TokenDigest: token.TokenDigest, Hospitals: hospitals, Removes: removes}
 				return router.Call{Request: &statev1.ShardCommand{Operation: &statev1.ShardCommand_MoveUnrestated{MoveUnrestated: move}}}
 			})

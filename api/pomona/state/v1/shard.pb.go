@@ -671,6 +671,7 @@ type ShardResult struct {
 	ForwardedPositions []uint32 `protobuf:"varint,52,rep,packed,name=forwarded_positions,json=forwardedPositions,proto3" json:"forwarded_positions,omitempty"`
 	ForwardedDigests   []byte   `protobuf:"bytes,53,opt,name=forwarded_digests,json=forwardedDigests,proto3" json:"forwarded_digests,omitempty"`
 	// From version 4: DeclarePriorSpend.named_indexes for each of forwarded_positions.
+	// From version 5, also CorrectPriorSpend.named_indexes.
 	ForwardedNamedIndexes []uint32                          `protobuf:"varint,54,rep,packed,name=forwarded_named_indexes,json=forwardedNamedIndexes,proto3" json:"forwarded_named_indexes,omitempty"`
 	PriorSpend            *v1.PersonPriorSpend              `protobuf:"bytes,55,opt,name=prior_spend,json=priorSpend,proto3" json:"prior_spend,omitempty"`
 	PriorSpendReviews     *v1.ListPriorSpendReviewsResponse `protobuf:"bytes,56,opt,name=prior_spend_reviews,json=priorSpendReviews,proto3" json:"prior_spend_reviews,omitempty"`
@@ -3465,12 +3466,15 @@ func (x *MoveUnrestated) GetRemoves() bool {
 
 // CorrectPriorSpend has the fields of pomona.v1.CorrectPriorSpendRequest.
 type CorrectPriorSpend struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Patient       *ShardPatient          `protobuf:"bytes,1,opt,name=patient,proto3" json:"patient,omitempty"`
-	EntryId       string                 `protobuf:"bytes,2,opt,name=entry_id,json=entryId,proto3" json:"entry_id,omitempty"`
-	Units         uint64                 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
-	RequestId     uint64                 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Caller        *Caller                `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Patient   *ShardPatient          `protobuf:"bytes,1,opt,name=patient,proto3" json:"patient,omitempty"`
+	EntryId   string                 `protobuf:"bytes,2,opt,name=entry_id,json=entryId,proto3" json:"entry_id,omitempty"`
+	Units     uint64                 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	RequestId uint64                 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Caller    *Caller                `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	// From version 5: the duplicate through which the caller named this person.
+	// The access record names it too.
+	NamedIndexes  []uint32 `protobuf:"varint,6,rep,packed,name=named_indexes,json=namedIndexes,proto3" json:"named_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3536,6 +3540,13 @@ func (x *CorrectPriorSpend) GetRequestId() uint64 {
 func (x *CorrectPriorSpend) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *CorrectPriorSpend) GetNamedIndexes() []uint32 {
+	if x != nil {
+		return x.NamedIndexes
 	}
 	return nil
 }
@@ -4824,14 +4835,15 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eMoveUnrestated\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x1c\n" +
 	"\thospitals\x18\x02 \x03(\tR\thospitals\x12\x18\n" +
-	"\aremoves\x18\x03 \x01(\bR\aremoves\"\xcd\x01\n" +
+	"\aremoves\x18\x03 \x01(\bR\aremoves\"\xf2\x01\n" +
 	"\x11CorrectPriorSpend\x127\n" +
 	"\apatient\x18\x01 \x01(\v2\x1d.pomona.state.v1.ShardPatientR\apatient\x12\x19\n" +
 	"\bentry_id\x18\x02 \x01(\tR\aentryId\x12\x14\n" +
 	"\x05units\x18\x03 \x01(\x04R\x05units\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12/\n" +
-	"\x06caller\x18\x05 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"\x13\n" +
+	"\x06caller\x18\x05 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\x12#\n" +
+	"\rnamed_indexes\x18\x06 \x03(\rR\fnamedIndexes\"\x13\n" +
 	"\x11MigratePriorSpend\"5\n" +
 	"\x14GetMigrationProgress\x12\x1d\n" +
 	"\n" +

@@ -74,6 +74,9 @@ func (shard *Shard) describePriorSpend(index patient.Index) *pomonav1.PersonPrio
 func (shard *Shard) correctPriorSpend(command *statev1.CorrectPriorSpend) *statev1.ShardResult {
 	index, answer := shard.findPerson(command.Patient)
 	if answer != nil {
+		if len(answer.KeptDigests) > 0 && shard.hasFifthVersion() {
+			answer.ForwardedNamedIndexes = []patient.Index{index}
+		}
 		return answer
 	}
 	requestKey := statestore.AppendIntegerKey([]byte(correctionPrefix), command.RequestId)
@@ -104,7 +107,7 @@ func (shard *Shard) correctPriorSpend(command *statev1.CorrectPriorSpend) *state
 		shard.store.Set(requestKey, []byte{1})
 	}
 	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CORRECTION, Correction: correction}
-	shard.recordAccess(command.Caller, access, index)
+	shard.recordAccess(command.Caller, access, append(command.NamedIndexes, index)...)
 	return &statev1.ShardResult{PriorSpend: shard.describePriorSpend(index)}
 }
 

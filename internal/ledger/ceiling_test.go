@@ -93,6 +93,15 @@ func TestNewPolicyAppliesAtANodeThatMissedIt(t *testing.T) {
 	checkEqual(t, "charged_count", f.chargeTokens("key", 1, token), 1)
 }
 
+func TestBudgetHasItsCeilingAtANodeThatMissedThePolicy(t *testing.T) {
+	t.Parallel()
+	f, token := startFixtureWithMissedPolicy(t, func(*fixture, patient.Token) {})
+	// One lookup is bounded by a second, which a loaded machine can exceed.
+	testutil.WaitUntil(t, "the budget's policy has its ceiling", func() bool {
+		return testutil.Must(f.hospital.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: token[:]})).Policy.MaxAllowanceShare == 1
+	})
+}
+
 func TestCommitLowersTheCostAtANodeThatMissedThePolicy(t *testing.T) {
 	t.Parallel()
 	f, _ := startFixtureWithMissedPolicy(t, func(f *fixture, token patient.Token) {

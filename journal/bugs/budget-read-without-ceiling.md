@@ -6,4 +6,7 @@ balance, and a policy with `max_allowance_share` 0.
 **Cause.** A shard's copy of a policy has no ceiling, and the node replaces it with its cached one. If the shard recovered before the node had fetched the catalog's policies,
 the shard's copy was returned. Version 3 has the same code. The cause is from reading it: 12 more runs of the test passed without the fix.
 
-**Fix.** A node that lacks the policy asks the catalog, for at most a second. If the catalog does not answer, the read still returns the balance with the shard's copy.
+**Fix.** A node that lacks the policy asks the catalog and every decision group at once, for at most a second. At first it asked only the catalog, and showed 0 for
+as long as that was down. If none answers, the read still returns the balance with the shard's copy, because a balance must depend only on its shard.
+
+**Test.** `TestBudgetHasItsCeilingAtANodeThatMissedThePolicy`.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -25,7 +26,7 @@ import (
 
 const ceilingRefusalPrefix = "one release exceeds the max_allowance_share of every policy: "
 
-// ceilingLookupTimeout bounds a budget read's wait for the catalog.
+// ceilingLookupTimeout bounds a budget read's wait for a policy that the node lacks.
 const ceilingLookupTimeout = time.Second
 
 // UpdatePolicy implements LedgerService.
@@ -203,19 +204,44 @@ func applyCeilings(costUnits []uint64, policies []*pomonav1.Policy) error {
 	return nil
 }
 
-// restoreCeiling replaces the shard's copy of the policy in budget, which may be nil, with the node's. A node that lacks the
-// policy asks the catalog. A budget read must not depend on the catalog, so the shard's copy stays if that fails.
+// restoreCeiling replaces the shard's copy of the policy in budget, which may be nil, with the node's. A budget read must
+// depend on no other group, so the shard's copy stays if [Service.fetchPolicy] fails.
 func (service *Service) restoreCeiling(ctx context.Context, budget *pomonav1.GetBudgetResponse) {
 	if budget == nil {
 		return
 	}
-	policies, policyID := service.policies.GetPolicies(), int(budget.Policy.GetId())
-	if policyID >= len(policies) {
-		ctx, cancel := context.WithTimeout(ctx, ceilingLookupTimeout)
-		defer cancel()
-		policies, _ = service.policies.ListPolicies(ctx)
+	policyID := int(budget.Policy.GetId())
+	if policyID >= len(service.policies.GetPolicies()) {
+		service.fetchPolicy(ctx, policyID)
 	}
-	if policyID < len(policies) {
+	if policies := service.policies.GetPolicies(); policyID < len(policies) {
 		budget.Policy = policies[policyID]
 	}
+}
+
+// fetchPolicy asks the catalog and every decision group, until the cache has policyID. Each of them stores every policy
+// whose creation was acknowledged.
+func (service *Service) fetchPolicy(ctx context.Context, policyID int) {
+	ctx, cancel := context.WithTimeout(ctx, ceilingLookupTimeout)
+	defer cancel()
+	var running sync.WaitGroup
+	startFetch := func(fetch func() []*pomonav1.Policy) {
+		running.Go(func() {
+			if policyID < len(service.policies.MergePolicies(fetch())) {
+				cancel()
+			}
+		})
+	}
+	startFetch(func() []*pomonav1.Policy {
+		policies, _ := service.policies.ListPolicies(ctx)
+		return policies
+	})
+	for index := range uint32(service.getLayout().DecisionGroupCount) {
+		startFetch(func() []*pomonav1.Policy {
+			listing := &statev1.DecisionQuery_ListRequiredPolicies{ListRequiredPolicies: &pomonav1.ListPoliciesRequest{}}
+			result, _ := service.router.QueryDecisions(ctx, sharding.MakeDecisionGroupID(index), &statev1.DecisionQuery{Operation: listing})
+			return result.GetRequiredPolicies().GetPolicies()
+		})
+	}
+	running.Wait()
 }

@@ -382,3 +382,20 @@ def test_agent_of_third_version_takes_no_study_with_a_bundle(consortium: Consort
         finally:
             agent.terminate()
     consortium.stop_studies("new-format")
+
+
+def test_later_policy_stops_a_study_that_exceeds_its_standing_approval(consortium: Consortium) -> None:
+    """It is the last test, because the policy stays."""
+    consortium.submit_study("outgrown", agents=[], round_count=1000, max_allowance_share=0.2)
+    review = consortium.review_study("outgrown")
+    scope = "--project", review["project"], "--bundle", review["code"]["bundle"], "--table", "visits"
+    approval = "agent", "standing", "approve", "outgrown", *scope, "--columns", "x,y", "--until", "2999-01-01"
+    share = review["costs"][0]["allowance_share"]
+    consortium.print_text(*approval, "--share", 2 * share)
+    consortium.wait_for_status("outgrown", "running")
+
+    consortium.run_command("admin", "policy", "create", "strict", "--epsilon", 3000, "--delta", 1e-5)
+    assert 'under policy "strict"' in consortium.wait_for_status("outgrown", "needs_review")["cause"]
+    consortium.print_text(*approval, "--share", 4 * share)
+    assert consortium.wait_for_status("outgrown", "running")["standing"] == "outgrown"
+    consortium.stop_studies("outgrown")

@@ -44,7 +44,7 @@ type Candidate struct {
 func NewCandidate(spec *studyspec.Spec, project string, policies []*pomonav1.Policy) (Candidate, error) {
 	candidate := Candidate{
 		Scope:     Scope{Project: project, Table: spec.GetData().GetTable(), Columns: spec.GetData().GetColumns()},
-		Admission: Admission{Study: spec.GetName(), Hash: spec.Hash}, RoundCount: spec.GetRoundCount(),
+		Admission: Admission{Study: spec.GetName(), Hash: spec.Hash, SharesByPolicy: map[string]float64{}}, RoundCount: spec.GetRoundCount(),
 	}
 	if copy(candidate.Bundle[:], spec.GetCode().GetBundleSha256()); candidate.Bundle == (bundle.Digest{}) && !spec.IsStatistics() {
 		return Candidate{}, errors.New("the study has no bundle")
@@ -55,9 +55,11 @@ func NewCandidate(spec *studyspec.Spec, project string, policies []*pomonav1.Pol
 		if err := cmp.Or(err, describeErr); err != nil {
 			return Candidate{}, fmt.Errorf("policy %q: %w", policy.GetName(), err)
 		}
-		candidate.Share = max(candidate.Share, described.AllowanceShare)
+		if described.AllowanceShare > 0 {
+			candidate.SharesByPolicy[policy.GetName()] = described.AllowanceShare
+		}
 	}
-	if candidate.Share == 0 {
+	if len(candidate.SharesByPolicy) == 0 {
 		return Candidate{}, errors.New("no policy has an allowance, so the study's share is unknown")
 	}
 	return candidate, nil

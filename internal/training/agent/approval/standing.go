@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -34,11 +36,12 @@ const (
 type Admission struct {
 	Study string `json:"study"`
 	Hash  Hash   `json:"hash"`
-	// Share is the most that all of its rounds take of a patient's allowance, under any policy.
-	Share float64 `json:"share"`
+	// SharesByPolicy has what all of its rounds take of a patient's allowance. A study that ended before a policy's creation
+	// lacks that policy.
+	SharesByPolicy map[string]float64 `json:"shares"`
 }
 
-// Standing approves every study within its scope, until the sum of their shares reaches Share or EndDate has passed.
+// Standing approves every study within its scope, until their shares under one policy reach Share or EndDate has passed.
 type Standing struct {
 	Name string `json:"name"`
 	Scope
@@ -50,12 +53,22 @@ type Standing struct {
 	Admissions  []Admission `json:"studies"`
 }
 
-// SumShares returns the part of Share that is used.
+// SumShares returns the part of Share that is used, under the policy for which that is highest.
 func (standing Standing) SumShares() (total float64) {
-	for _, admission := range standing.Admissions {
-		total += admission.Share
+	for _, share := range standing.sumSharesByPolicy() {
+		total = max(total, share)
 	}
 	return total
+}
+
+func (standing Standing) sumSharesByPolicy() map[string]float64 {
+	totals := map[string]float64{}
+	for _, admission := range standing.Admissions {
+		for policy, share := range admission.SharesByPolicy {
+			totals[policy] += share
+		}
+	}
+	return totals
 }
 
 // DescribeState returns "active" if the approval admits studies, and otherwise "revoked", "suspended" or "expired".
@@ -75,8 +88,34 @@ func (standing Standing) DescribeState(now time.Time) string {
 // StandingActive is a result of DescribeState.
 const StandingActive = "active"
 
-func (standing Standing) hasAdmitted(hash Hash) bool {
-	return slices.ContainsFunc(standing.Admissions, func(admission Admission) bool { return admission.Hash == hash })
+// findAdmission returns the index in Admissions of the study with hash, or -1.
+func (standing Standing) findAdmission(hash Hash) int {
+	return slices.IndexFunc(standing.Admissions, func(admission Admission) bool { return admission.Hash == hash })
+}
+
+// computeUncountedShares returns, by policy, the part of candidate's share that Admissions lacks. It omits zeros.
+func (standing Standing) computeUncountedShares(candidate Candidate) map[string]float64 {
+	var counted map[string]float64
+	if index := standing.findAdmission(candidate.Hash); index >= 0 {
+		counted = standing.Admissions[index].SharesByPolicy
+	}
+	uncounted := map[string]float64{}
+	for policy, share := range candidate.SharesByPolicy {
+		if !(share <= counted[policy]*(1+shareTolerance)) {
+			uncounted[policy] = share - counted[policy]
+		}
+	}
+	return uncounted
+}
+
+// countShares adds the uncounted shares of candidate to Admissions.
+func (standing *Standing) countShares(candidate Candidate) {
+	if standing.findAdmission(candidate.Hash) < 0 {
+		standing.Admissions = append(standing.Admissions, Admission{candidate.Study, candidate.Hash, map[string]float64{}})
+	}
+	for policy := range standing.computeUncountedShares(candidate) {
+		standing.Admissions[standing.findAdmission(candidate.Hash)].SharesByPolicy[policy] = candidate.SharesByPolicy[policy]
+	}
 }
 
 // CheckCovers returns why the approval does not cover candidate, or nil.
@@ -84,11 +123,15 @@ func (standing Standing) CheckCovers(candidate Candidate, now time.Time) error {
 	if state := standing.DescribeState(now); state != StandingActive {
 		return errors.New("the standing approval is " + state)
 	}
-	if err := standing.checkCovers(candidate.Scope); err != nil || standing.hasAdmitted(candidate.Hash) {
+	if err := standing.checkCovers(candidate.Scope); err != nil {
 		return err
 	}
-	if usedShare := standing.SumShares(); !(usedShare+candidate.Share <= standing.Share*(1+shareTolerance)) {
-		return fmt.Errorf("its share is %.4g, and %.4g of the approved %v is used", candidate.Share, usedShare, standing.Share)
+	used, uncounted := standing.sumSharesByPolicy(), standing.computeUncountedShares(candidate)
+	for _, policy := range slices.Sorted(maps.Keys(uncounted)) {
+		if !(used[policy]+uncounted[policy] <= standing.Share*(1+shareTolerance)) {
+			return fmt.Errorf("its share is %.4g under policy %q, and %.4g of the approved %v is used",
+				candidate.SharesByPolicy[policy], policy, used[policy], standing.Share)
+		}
 	}
 	return nil
 }
@@ -166,14 +209,22 @@ func (store *Store) updateStanding(
 		return Standing{}, err
 	}
 	approvals, index, err := change(approvals)
-	path := store.getStandingPath()
-	if err := cmp.Or(err, config.CreatePrivateDirectory(filepath.Dir(path))); err != nil {
+	if err != nil {
 		return Standing{}, err
 	}
-	if err := writeIdentifiedFile(path, func(fileID string) []byte { return encodeStanding(approvals, fileID) }); err != nil {
+	if err := store.writeStanding(approvals); err != nil {
 		return Standing{}, err
 	}
 	return approvals[index], updateRecords(approvals[index])
+}
+
+// writeStanding requires the lock.
+func (store *Store) writeStanding(approvals []Standing) error {
+	path := store.getStandingPath()
+	if err := config.CreatePrivateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return writeIdentifiedFile(path, func(fileID string) []byte { return encodeStanding(approvals, fileID) })
 }
 
 // copyToRecords gives the studies that still depend on standing its end date and its revocation. It requires the lock.
@@ -238,7 +289,7 @@ func (store *Store) IsUndecided(study string) bool {
 // SelectStanding returns the index of the approval that would admit candidate, or -1. One that has admitted it comes first,
 // so that no study takes a share twice.
 func SelectStanding(approvals []Standing, candidate Candidate, now time.Time) int {
-	index := slices.IndexFunc(approvals, func(standing Standing) bool { return standing.hasAdmitted(candidate.Hash) })
+	index := slices.IndexFunc(approvals, func(standing Standing) bool { return standing.findAdmission(candidate.Hash) >= 0 })
 	if index >= 0 && approvals[index].CheckCovers(candidate, now) != nil {
 		return -1
 	} else if index >= 0 {
@@ -254,9 +305,7 @@ func (store *Store) AdmitStudy(candidate Candidate) (Standing, error) {
 		if index < 0 || !store.IsUndecided(candidate.Study) {
 			return nil, 0, fmt.Errorf("study %q is %w by a standing approval", candidate.Study, ErrNotApproved)
 		}
-		if !approvals[index].hasAdmitted(candidate.Hash) {
-			approvals[index].Admissions = append(approvals[index].Admissions, candidate.Admission)
-		}
+		approvals[index].countShares(candidate)
 		return approvals, index, nil
 	}, func(standing Standing) error {
 		record := Record{
@@ -267,6 +316,33 @@ func (store *Store) AdmitStudy(candidate Candidate) (Standing, error) {
 		}
 		return store.writeRecord(record)
 	})
+}
+
+// RecountStudy counts an admitted study's shares under the policies that were created since its admission. If its standing
+// approval does not cover those, the study becomes undecided, and the result is ErrNotApproved. Its used rounds and its earlier
+// shares still count. A study that depends on no standing approval is unchanged.
+func (store *Store) RecountStudy(candidate Candidate) error {
+	lock, err := store.lockStore()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	record, err := store.CheckApproval(candidate.Study, candidate.Hash)
+	if err != nil || record.Standing == "" {
+		return err
+	}
+	approvals, err := store.ListStanding()
+	index := findStanding(approvals, record.Standing)
+	if index < 0 || len(approvals[index].computeUncountedShares(candidate)) == 0 {
+		return err
+	}
+	if refusal := approvals[index].CheckCovers(candidate, time.Now()); refusal != nil {
+		// The removal needs no sync, because a study is recounted before it starts.
+		return cmp.Or(os.Remove(filepath.Join(store.directory, candidate.Study+fileSuffix)),
+			fmt.Errorf("study %q is %w by the standing approval %q: %w", candidate.Study, ErrNotApproved, record.Standing, refusal))
+	}
+	approvals[index].countShares(candidate)
+	return store.writeStanding(approvals)
 }
 
 // ExplainRefusals returns, for each approval of candidate's project that does not cover it, the reason.

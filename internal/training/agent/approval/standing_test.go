@@ -18,7 +18,7 @@ var testScope = Scope{Project: "heart", Bundle: Hash{7}, Table: "visits", Column
 const distantDate = "2999-01-01"
 
 func createCandidate(number int, share float64) Candidate {
-	return Candidate{testScope, Admission{fmt.Sprint("study-", number), Hash{byte(number), 1}, share}, 5}
+	return Candidate{testScope, Admission{fmt.Sprint("study-", number), Hash{byte(number), 1}, map[string]float64{"standard": share}}, 5}
 }
 
 func openStandingStore(t *testing.T, endDate Date) *Store {
@@ -45,7 +45,7 @@ func TestStandingApprovalCoversOnlyItsScope(t *testing.T) {
 		"it runs statistics":     func(candidate *Candidate) { candidate.Bundle = Hash{} },
 		`its table is "labs"`:    func(candidate *Candidate) { candidate.Table = "labs" },
 		`the column "diagnosis"`: func(candidate *Candidate) { candidate.Columns = []string{"age", "diagnosis"} },
-		"its share is 1.001":     func(candidate *Candidate) { candidate.Share = 1.001 },
+		"its share is 1.001":     func(candidate *Candidate) { candidate.SharesByPolicy["strict"] = 1.001 },
 	} {
 		candidate := createCandidate(1, 0.1)
 		change(&candidate)
@@ -163,11 +163,29 @@ func FuzzParseStanding(f *testing.F) {
 	})
 }
 
-// This test shows an open bug, and is expected to fail: a study's share is computed once, from the policies of that time.
 func TestStandingApprovalCountsALaterPolicy(t *testing.T) {
 	store := openStandingStore(t, distantDate)
-	expectError(t, admitStudy(store, createCandidate(1, 0.5)), nil)
-	// The same study, after the creation of a policy with a twentieth of the allowance.
-	expectError(t, admitStudy(store, createCandidate(1, 10)), ErrNotApproved)
-	testutil.ExpectFailure(t, findApproval(store, "study-1") == nil, "a study of 10 times the approved share stays approved")
+	var candidates []Candidate
+	for number := range 4 {
+		candidates = append(candidates, createCandidate(number, 0.25))
+		expectError(t, admitStudy(store, candidates[number]), nil)
+		// The same study, after the creation of a policy with a third of the allowance.
+		candidates[number].SharesByPolicy["strict"] = 0.75
+	}
+	// The first study has ended, and is not recounted.
+	kept, stopped, independent := candidates[1], candidates[2], candidates[3]
+	testutil.Must(store.ApproveStudy(independent.Study, independent.Hash, 5))
+	expectError(t, store.UseRound(stopped.Study, stopped.Hash, 1), nil)
+
+	expectError(t, errors.Join(store.RecountStudy(independent), store.RecountStudy(kept), store.RecountStudy(kept)), nil)
+	testutil.RequireErrorText(t, store.RecountStudy(stopped), `its share is 0.75 under policy "strict", and 0.75 of the approved 1 is used`)
+	expectError(t, store.UseRound(stopped.Study, stopped.Hash, 2), ErrNotApproved)
+	expectError(t, admitStudy(store, stopped), ErrNotApproved)
+	expectError(t, errors.Join(findApproval(store, kept.Study), findApproval(store, independent.Study)), nil)
+	if usedShare := testutil.Must(store.ListStanding())[0].SumShares(); usedShare != 1 {
+		t.Errorf("the used share is %v, expected the 1 of the first policy", usedShare)
+	}
+	if record := testutil.Must(store.ApproveStudy(stopped.Study, stopped.Hash, 5)); record.UsedRoundCount != 1 {
+		t.Errorf("the record is %+v, expected the one used round", record)
+	}
 }

@@ -239,7 +239,7 @@ func (daemon *daemon) startParticipant(daemonCtx context.Context, next *particip
 	daemon.goroutines.Go(func() {
 		next.logger.Info("session started")
 		next.reportStart()
-		next.result = next.runAttempts(daemonCtx)
+		next.result = next.runAttempts(daemonCtx, daemon.recountStudy)
 		next.logger.Info("session ended", "reason", next.result)
 		next.reportEnd()
 		daemon.mutex.Lock()

@@ -77,7 +77,7 @@ type offer struct {
 }
 
 // runAttempts always returns an error, which says why it stopped.
-func (participant *participant) runAttempts(ctx context.Context) error {
+func (participant *participant) runAttempts(ctx context.Context, recountStudy func(context.Context, approval.Record) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go cancelOnRevocation(ctx, cancel, participant.approvals, participant.approved)
@@ -89,6 +89,9 @@ func (participant *participant) runAttempts(ctx context.Context) error {
 		if err := participant.finishLoading(idleCtx, participant.ledger.ResolveAvailableTokens); err != nil {
 			return err
 		}
+	}
+	if err := recountStudy(idleCtx, participant.approved); err != nil {
+		return cmp.Or(context.Cause(idleCtx), err)
 	}
 	go func() {
 		for transport.Sleep(idleCtx, limitPollInterval) == nil {

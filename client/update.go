@@ -62,14 +62,14 @@ func (update *Update) OmitPatients(patients []PatientIndex) error {
 	return update.update.OmitPatients(patients)
 }
 
-// AddFailures reports patients who have no result. They are finished, and count as zero. Never report a patient for being late,
-// which another patient may have caused.
+// AddFailures reports patients who have no result. They are finished, and count as zero, or in an evaluation as incorrect with
+// max_loss. Never report a patient for being late, which another patient may have caused.
 func (update *Update) AddFailures(patients []PatientIndex) error {
 	return update.update.AddFailures(patients)
 }
 
 // AddNonFiniteResults reports patients whose result has a NaN or an infinity, for a trainer that clips its own batches. They are
-// finished, and count as zero.
+// finished, and count as for [Update.AddFailures].
 func (update *Update) AddNonFiniteResults(patients []PatientIndex) error {
 	return update.update.AddNonFiniteResults(patients)
 }

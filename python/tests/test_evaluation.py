@@ -115,11 +115,15 @@ def test_nan_logits_predict_no_class(vectorize):
     assert [math.isnan(prediction) for prediction in rows["prediction"]] == [True] * 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: a patient whose call raises has no row")
 def test_class_label_out_of_range_is_evaluated(vectorize):
     dataset = TensorDataset(torch.randn(6, 3), torch.tensor([1, 0, 2, 3, 0, 1]))
     rows = create_trainer(build_identity(3), dataset, nn.CrossEntropyLoss(), "multiclass", vectorize).run_round()
-    assert list(rows["patient"]) == OWNERS
+    # The fourth row's patient has one row of NaNs instead of their own, and no other patient is affected.
+    has_failed = rows["patient"] == OWNERS[3]
+    assert all(math.isnan(value) for name in ("loss", "label", "prediction") for value in rows[name][has_failed])
+    assert has_failed.sum() == 1
+    assert list(rows["patient"][~has_failed]) == [owner for owner in OWNERS if owner != OWNERS[3]]
+    assert not any(map(math.isnan, rows["loss"][~has_failed]))
 
 
 def test_gradient_norms_are_those_of_training(vectorize):

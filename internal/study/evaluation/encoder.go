@@ -20,7 +20,8 @@ type Row struct {
 // Patient is what one evaluated patient supplies. No value is an error, because a failure would reveal the patient.
 type Patient struct {
 	// Rows share the patient's weight equally. A mean loss of NaN counts as max_loss. A row whose label or prediction is
-	// invalid counts as incorrect, and is in no histogram. A patient without rows is in no figure.
+	// invalid counts as incorrect, and is in no histogram. A patient without rows is in no figure. One row of three NaNs
+	// reports a failure.
 	Rows []Row
 	// GradientNorm is the L2 norm of the patient's training gradient before clipping. If it is nil or NaN, the patient is left
 	// out of the clipped fraction.
@@ -28,6 +29,23 @@ type Patient struct {
 	// Groups has the patient's value of each attribute of the study's group_by. With no value or an undeclared one, the
 	// patient is in none of that attribute's groups.
 	Groups map[string]string
+}
+
+// MaxFailedSquaredNorm bounds the squared norm of NewFailedPatient's vector, in clip norms, for every task and format. The agent
+// spends the rest of the sensitivity on its count of failures.
+const MaxFailedSquaredNorm = 0.85
+
+// NewFailedPatient stands for a patient whose evaluation has failed: incorrect, with a clamped loss, and in no histogram. Leaving
+// the patient out would bias the figures, and none of them would show it.
+func NewFailedPatient(groups map[string]string) Patient {
+	nan := float32(math.NaN())
+	return Patient{Rows: []Row{{nan, nan, nan}}, Groups: groups}
+}
+
+// HasFailed reports whether patient has the rows of NewFailedPatient.
+func (patient Patient) HasFailed() bool {
+	isNaN := func(value float32) bool { return math.IsNaN(float64(value)) }
+	return len(patient.Rows) == 1 && isNaN(patient.Rows[0].Loss) && isNaN(patient.Rows[0].Label) && isNaN(patient.Rows[0].Prediction)
 }
 
 // Encoder builds the vectors of one study's evaluation rounds. It is safe for concurrent use.
@@ -69,9 +87,11 @@ func (encoder *Encoder) encodeBlock(patient Patient) []float64 {
 	if len(patient.Rows) == 0 {
 		return block
 	}
-	if norm := patient.GradientNorm; norm != nil && *norm > encoder.spec.ClipNorm {
+	switch norm := patient.GradientNorm; {
+	case norm == nil || math.IsNaN(*norm) || patient.HasFailed():
+	case *norm > encoder.spec.ClipNorm:
 		block[clippedScalar] = 1
-	} else if norm != nil && !math.IsNaN(*norm) {
+	default:
 		block[unclippedScalar] = 1
 	}
 	block[countScalar] = 1

@@ -51,6 +51,29 @@ func evaluateWithoutNoise(spec *pomonav1.StudySpec, patients []weightedPatient) 
 	return report.Groups
 }
 
+func TestFailedPatientLeavesSensitivityForTheCountOfFailures(t *testing.T) {
+	failed := NewFailedPatient(map[string]string{"sex": "F", "age": "old"})
+	failed.GradientNorm = new(1.0)
+	for _, task := range []pomonav1.EvaluationTask{binaryTask, pomonav1.EvaluationTask_EVALUATION_TASK_MULTICLASS, regressionTask} {
+		spec := newSpec(&pomonav1.EvaluationSpec{Task: task, GroupBy: listTestAttributes()})
+		firstFormat := &pomonav1.StudySpec{ClipNorm: 1, Evaluation: &pomonav1.EvaluationSpec{Task: task}}
+		ApplyDefaults(firstFormat, 100)
+		for _, vector := range [][]float32{encodeVector(NewEncoder(spec), failed), NewEncoder(firstFormat).EncodePatient(failed)[0].Values} {
+			var squaredNorm float32
+			for _, value := range vector {
+				squaredNorm += value * value
+			}
+			if !(squaredNorm > 0 && squaredNorm <= MaxFailedSquaredNorm) {
+				t.Errorf("%v: the squared norm is %v, expected at most %v", task, squaredNorm, MaxFailedSquaredNorm)
+			}
+		}
+		figures := evaluateWithoutNoise(spec, []weightedPatient{{failed, 1}, {Patient{Rows: []Row{{}}}, 3}})[0].Figures
+		if math.Abs(figures.ClampedLossFraction.Value-0.25) > 1e-6 || task != regressionTask && math.Abs(figures.Accuracy.Value-0.75) > 1e-6 {
+			t.Errorf("%v: the figures are %v, expected a quarter of the patients as clamped and incorrect", task, figures)
+		}
+	}
+}
+
 func TestFiguresWeighEachPatientOnce(t *testing.T) {
 	female, male := map[string]string{"sex": "F"}, map[string]string{"sex": "M", "age": "young"}
 	groups := evaluateWithoutNoise(newSpec(&pomonav1.EvaluationSpec{GroupBy: listTestAttributes()}), []weightedPatient{

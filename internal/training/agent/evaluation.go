@@ -77,6 +77,9 @@ func (update *Update) AddEvaluatedPatient(index patient.Index, evaluated evaluat
 	if len(evaluated.Rows) == 0 {
 		return update.OmitPatients([]patient.Index{index})
 	}
+	if evaluated.HasFailed() {
+		return update.reportFailures([]patient.Index{index}, outcomeFailed, evaluated.Groups)
+	}
 	encoder := update.attempt.feed.encoder
 	if warning := encoder.FindWarning(evaluated); warning != "" && !update.hasEvaluationWarning.Swap(true) {
 		// A blocked log must not delay the upload.

@@ -28,6 +28,9 @@ const (
 	maxBundleShift = 2
 	// countNoiseMargin keeps the count's noise above what the charge assumes.
 	countNoiseMargin = 1.05
+	// evaluationNoiseFactor multiplies the count's noise in evaluation, where a failed patient is in the sum too. Both together are
+	// then within the charge, given evaluation.MaxFailedSquaredNorm.
+	evaluationNoiseFactor = 3
 	// countSigma is fixed, and the count is scaled, so that all studies use one table of package noise.
 	countSigma = 1 << 20
 )
@@ -103,6 +106,9 @@ func (update *Update) recordFailures() error {
 		return err
 	}
 	attempt := update.attempt
+	if attempt.IsEvaluation() {
+		maxNoiseMultiplier *= evaluationNoiseFactor
+	}
 	monitor := attempt.trainer.failures
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()

@@ -1,6 +1,9 @@
 package agent
 
-import "github.com/pomona-consortium/pomona/internal/patient"
+import (
+	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+)
 
 // outcome is what became of one patient in one update. It alone decides the patient's effect, in training and in evaluation, and
 // no combination of outcomes but outcomeUnfinished changes whether the client uploads. A rule that read the other patients'
@@ -8,10 +11,11 @@ import "github.com/pomona-consortium/pomona/internal/patient"
 type outcome int
 
 const (
-	// outcomeResult is a finite vector. No other outcome adds to the sum or to its count coordinate.
+	// outcomeResult is a finite vector. In training, no other outcome adds to the sum or to its count coordinate.
 	outcomeResult outcome = iota
 	// outcomeSkipped is of a patient whom the trainer leaves out on purpose, or who has no evaluated row.
 	outcomeSkipped
+	// In evaluation, outcomeNonFinite and outcomeFailed add the vector of evaluation.NewFailedPatient.
 	outcomeNonFinite
 	outcomeFailed
 	outcomeUnfinished
@@ -52,20 +56,31 @@ func (counts *outcomeCounts) sumFailureWeights(hasBundle bool) (sum int) {
 // OmitPatients takes some of GetPatients out of the trainer's work. They stay admitted and charged, and add nothing, so the
 // service cannot tell them from the others. The rules for lateness and failure then apply to the remaining patients.
 func (update *Update) OmitPatients(patients []patient.Index) error {
-	return update.reportOutcome(patients, outcomeSkipped)
+	return update.finishPatients(patients, len(patients), func() (outcome, error) { return outcomeSkipped, nil })
 }
 
-// AddFailures reports patients who have no result. They count as zero.
+// AddFailures reports patients who have no result.
 func (update *Update) AddFailures(patients []patient.Index) error {
-	return update.reportOutcome(patients, outcomeFailed)
+	return update.reportFailures(patients, outcomeFailed, nil)
 }
 
-// AddNonFiniteResults reports patients whose result has a NaN or an infinity. They count as zero.
+// AddNonFiniteResults reports patients whose result has a NaN or an infinity.
 func (update *Update) AddNonFiniteResults(patients []patient.Index) error {
-	return update.reportOutcome(patients, outcomeNonFinite)
+	return update.reportFailures(patients, outcomeNonFinite, nil)
 }
 
-// reportOutcome finishes patients who add nothing to the sum.
-func (update *Update) reportOutcome(patients []patient.Index, reported outcome) error {
-	return update.finishPatients(patients, len(patients), func() (outcome, error) { return reported, nil })
+// reportFailures finishes patients who have no finite result. groups, which may be nil, is as in evaluation.Patient.
+func (update *Update) reportFailures(patients []patient.Index, reported outcome, groups map[string]string) error {
+	return update.finishPatients(patients, len(patients), func() (outcome, error) {
+		if !update.attempt.IsEvaluation() {
+			return reported, nil
+		}
+		segments := update.attempt.feed.encoder.EncodePatient(evaluation.NewFailedPatient(groups))
+		for _, index := range patients {
+			if err := update.selectSum(index).AddSegments(segments); err != nil {
+				return reported, err
+			}
+		}
+		return reported, nil
+	})
 }

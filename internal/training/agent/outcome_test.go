@@ -130,7 +130,7 @@ func TestPatientsEffectDependsOnlyOnTheirOwnOutcome(t *testing.T) {
 	// By is_evaluation, what a patient adds to the count of patients and to that of failures.
 	expectedCounts := map[bool][recordKindCount][2]float64{
 		false: {recordValid: {1, 0}, recordFailing: {0, 1}, recordNaN: {0, 1}, recordUnlabeled: {1, 0}},
-		true:  {recordValid: {1, 0}, recordFailing: {0, 1}, recordNaN: {1, 0}},
+		true:  {recordValid: {1, 0}, recordFailing: {1, 1}, recordNaN: {1, 0}},
 	}
 	for isEvaluation, functions := range methods {
 		for name, addRecords := range functions {
@@ -194,6 +194,34 @@ func TestPatientsEffectDependsOnlyOnTheirOwnOutcome(t *testing.T) {
 	}
 }
 
+// A failed patient of an evaluation shifts both the sum and the count of failures, which one charge must cover.
+func TestFailedEvaluationIsWithinTheCharge(t *testing.T) {
+	t.Parallel()
+	fixture := newFixture(t, 1)
+	fixture.editSpec(func(spec *pomonav1.StudySpec) {
+		spec.FormatVersion = evaluation.FormatVersion
+		spec.Evaluation = &pomonav1.EvaluationSpec{Interval: 1, ScoreBinCount: 4, NoiseMultiplier: 1}
+	})
+	fixture.editRound = func(context *secagg.Context, _ *secagg.RosterEntry) {
+		context.Study = secagg.NewStudy(fixture.spec, 1)
+	}
+	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), listEvenPatients(2)...))
+	mustSucceed(t, update.Evaluate(t.Context(), nil, func(_ context.Context, _ *model.Model, update *Update) error {
+		return errors.Join(update.AddEvaluatedPatient(0, evaluation.NewFailedPatient(nil)), update.AddFailures([]patient.Index{2}))
+	}))
+	testutil.Must(update.Seal(t.Context(), &Trace{}))
+	count := update.attempt.trainer.failures.pending
+	if failedCount := count.outcomes[outcomeFailed]; failedCount != 2 {
+		t.Errorf("%d patients have failed, expected 2", failedCount)
+	}
+	// Both shifts are in units of the charged one. The count coordinate is 1/8, and rounding adds up to a tenth of the scale.
+	sumShift := (math.Sqrt((evaluation.MaxFailedSquaredNorm+1.0/64)/(1+1.0/64)) + 0.1) / 1.1
+	countShift := testutil.Must(computeMaxNoiseMultiplier(update.assignment)) / (countNoiseMargin * count.maxNoiseMultiplier)
+	if shift := math.Hypot(sumShift, countShift); !(shift <= 1) {
+		t.Errorf("a failure shifts the mechanism by %v times the charge's shift, expected at most 1", shift)
+	}
+}
+
 func checkEffect(effect, expectedEffect []float64, expectedCounts [2]float64) error {
 	// This covers the rounding of the encoding.
 	const tolerance = 0.01
@@ -208,6 +236,8 @@ func checkEffect(effect, expectedEffect []float64, expectedCounts [2]float64) er
 		return fmt.Errorf("the counts of patients and failures move by %v, expected %v", counts, expectedCounts)
 	case !(norm <= expectedCounts[0]+tolerance):
 		return fmt.Errorf("the sum moves by %v clip norms, expected at most %v", norm, expectedCounts[0])
+	case expectedCounts[1] > 0 && !(norm*norm <= evaluation.MaxFailedSquaredNorm+tolerance):
+		return fmt.Errorf("a failure moves the sum by %v clip norms, expected a square of at most %v", norm, evaluation.MaxFailedSquaredNorm)
 	case !slices.EqualFunc(effect, expectedEffect, isClose):
 		return fmt.Errorf("the effect is %v, expected %v as in the first hospital", effect, expectedEffect)
 	}

@@ -109,7 +109,7 @@ func (update *Update) endTraining(trainerErr error, isLate bool) error {
 	case err != nil:
 		go attempt.agent.logger.Error("uploading noise only, for which the patients are charged", "error", err)
 	case progress.countZeroed()+progress.countUnfinished() > 0 || progress.outcomes[outcomeResult] == 0 && progress.outcomes[outcomeSkipped] > 0:
-		go attempt.getLogger().Warn("patients count as zero; these counts must not leave the hospital",
+		go attempt.getLogger().Warn("patients count as zero, or in an evaluation as incorrect if they failed; these counts must not leave the hospital",
 			"failed_count", progress.outcomes[outcomeFailed], "non_finite_count", progress.outcomes[outcomeNonFinite],
 			"unfinished_count", progress.countUnfinished(), "skipped_count", progress.outcomes[outcomeSkipped])
 	}

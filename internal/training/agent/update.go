@@ -182,15 +182,20 @@ func (update *Update) AddGradient(index patient.Index, gradient []float32) error
 	return update.addPatient(index, func(sum *quantization.Accumulator) error { return sum.AddGradient(gradient) })
 }
 
-// addPatient calls add with the sum that the patient's coin selects.
-func (update *Update) addPatient(index patient.Index, add func(*quantization.Accumulator) error) error {
-	sum := &update.unsampledSum
+// selectSum returns the sum that the patient's coin selects. It requires mutex.
+func (update *Update) selectSum(index patient.Index) *quantization.Accumulator {
 	if update.isSampled(index) {
-		sum = &update.accumulator
+		return update.accumulator
 	}
+	return update.unsampledSum
+}
+
+// addPatient calls add with the patient's sum.
+func (update *Update) addPatient(index patient.Index, add func(*quantization.Accumulator) error) error {
 	return update.finishPatients([]patient.Index{index}, 1, func() (outcome, error) {
-		previousCount := (*sum).GetPatientCount()
-		if err := add(*sum); err != nil || (*sum).GetPatientCount() == previousCount {
+		sum := update.selectSum(index)
+		previousCount := sum.GetPatientCount()
+		if err := add(sum); err != nil || sum.GetPatientCount() == previousCount {
 			return outcomeNonFinite, err
 		}
 		return outcomeResult, nil

@@ -24,7 +24,7 @@ from pomona._processes import Channel, WorkerPool, fork_lock
 from pomona._scheduler import Assignment, Report, RoundScheduler
 from pomona._unsharing import unshare_memory
 from pomona._weights import split_tensors
-from pomona._worker import Task, Worker
+from pomona._worker import Task, Worker, add_failure_rows
 
 DEFAULT_MAX_BATCH_BYTES = 128 << 20
 
@@ -140,7 +140,8 @@ class Engine:
         assignments = list(self._create_assignments(participants, key, is_evaluation))
         scheduler = RoundScheduler(self._pool, self._core_count, self._total_length, assignments)
         try:
-            yield from scheduler.run_tasks(deadline, has_ended)
+            for report in scheduler.run_tasks(deadline, has_ended):
+                yield report._replace(outcome=add_failure_rows(report.outcome)) if is_evaluation else report
         finally:
             scheduler.stop_tasks()
 

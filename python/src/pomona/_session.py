@@ -113,22 +113,22 @@ class Session:
         if current._has_shared_cores:
             engine.stop_workers()
         if causes:
-            message = "%s: %d patients count as zero %s; these counts must not leave the hospital"
+            effect = "incorrect" if current.is_evaluation else "zero"
+            message = f"%s: %d patients count as {effect} %s; these counts must not leave the hospital"
             self._study._queue_log(_logger.warning, message, self._study.name, causes.total(), dict(causes))
 
     def _send_report(self, engine: Engine, current: Round, participants: Participants, report: Report) -> None:
         outcome, ledger_indexes = report.outcome, current._ledger_indexes[report.round_indexes]
+        if current.is_evaluation:
+            groups, norms = self._groups[participants.patient_indexes[report.round_indexes]], outcome.gradient_norms
+            current._add_evaluated_patients(ledger_indexes, norms, groups, outcome.row_counts, outcome.rows)
+            return
         if (has_result := outcome.causes == "").any():
-            if current.is_evaluation:
-                groups = self._groups[participants.patient_indexes[report.round_indexes[has_result]]]
-                norms, row_counts = outcome.gradient_norms[has_result], outcome.row_counts[has_result]
-                current._add_evaluated_patients(ledger_indexes[has_result], norms, groups, row_counts, outcome.rows)
-            else:
-                offsets = np.cumsum([math.prod(shape) for shape in engine.shapes.values()])
-                sums = dict(zip(engine.shapes, np.split(report.clipped_sum, offsets[:-1]), strict=True))
-                # Only the placeholder tensor is not among the model's parameters.
-                parts = [sums[name] if name in sums else np.zeros(item.size) for name, item in current.weights.items()]
-                current._add_clipped_sum(ledger_indexes[has_result], parts)
+            offsets = np.cumsum([math.prod(shape) for shape in engine.shapes.values()])
+            sums = dict(zip(engine.shapes, np.split(report.clipped_sum, offsets[:-1]), strict=True))
+            # Only the placeholder tensor is not among the model's parameters.
+            parts = [sums[name] if name in sums else np.zeros(item.size) for name, item in current.weights.items()]
+            current._add_clipped_sum(ledger_indexes[has_result], parts)
         is_non_finite = outcome.causes == NON_FINITE_CAUSE
         current._add_failed_patients(ledger_indexes[is_non_finite], "add_non_finite")
         current._add_failed_patients(ledger_indexes[~has_result & ~is_non_finite])

@@ -43,7 +43,7 @@ class Task(NamedTuple):
 class Outcome(NamedTuple):
     """The result of a task, apart from the gradients. Each array but `rows` has one value for each patient."""
 
-    # Why the patient counts as zero, or "". An exception's message could quote a record, so only its type is a cause.
+    # Why the patient has no result, or "". An exception's message could quote a record, so only its type is a cause.
     causes: NDArray[np.object_]
     # Before clipping. NaN if the patient has no finite gradient.
     gradient_norms: NDArray[np.float64]
@@ -56,6 +56,14 @@ def create_outcome(causes: Any, norms: ArrayLike) -> Outcome:
     """Return an outcome without evaluated rows."""
     row_counts, rows = np.zeros(len(causes), np.intp), np.empty(0, EVALUATED_ROW)
     return Outcome(np.asarray(causes, object), np.asarray(norms, np.float64), row_counts, rows)
+
+
+def add_failure_rows(outcome: Outcome) -> Outcome:
+    """Give each failed patient of an evaluation the one row of NaNs that reports a failure to the agent."""
+    has_failed = outcome.causes != ""
+    failure_row = np.array((math.nan,) * 3, EVALUATED_ROW)
+    rows = np.insert(outcome.rows, np.cumsum(outcome.row_counts)[has_failed], failure_row)
+    return outcome._replace(row_counts=outcome.row_counts + has_failed, rows=rows)
 
 
 class Worker(NamedTuple):
@@ -117,7 +125,7 @@ class Worker(NamedTuple):
     def _add_patient(self, task: Task, total: ClippedSum, channel: Channel) -> bool:
         """Return whether the process may compute another patient.
 
-        A call that raises counts as zero. Ending the round would reveal such a record without noise.
+        A call that raises is that patient's failure. Ending the round would reveal such a record without noise.
         """
         module_count = len(sys.modules)
         patient = self.cohorts[task.is_evaluation][0].get_patient(int(task.patient_indexes[0]))

@@ -165,6 +165,9 @@ func (session *simulatedSession) addResults(request *request) error {
 	case operation == "add_evaluated_patients" && isEvaluation:
 		decoded, err := decodeEvaluatedPatients(request.payload, session.simulation.GetSpec().GetEvaluation())
 		for _, current := range decoded {
+			if current.evaluated.HasFailed() {
+				session.failedCount++
+			}
 			_, reportErr := session.reportPatients(current.value)
 			err = cmp.Or(err, reportErr, accumulator.AddSegments(session.encoder.EncodePatient(current.evaluated)))
 		}
@@ -174,7 +177,12 @@ func (session *simulatedSession) addResults(request *request) error {
 		if operation == "add_failed" {
 			session.failedCount += len(patients)
 		}
-		_, err := session.reportPatients(patients...)
+		sampledCount, err := session.reportPatients(patients...)
+		if isEvaluation && (operation == "add_failed" || operation == "add_non_finite") {
+			for range sampledCount {
+				err = cmp.Or(err, accumulator.AddSegments(session.encoder.EncodePatient(evaluation.NewFailedPatient(nil))))
+			}
+		}
 		return cmp.Or(decodeErr, err)
 	default:
 		return fmt.Errorf("operation is %.32q, which does not apply to a simulated round with is_evaluation %t", operation, isEvaluation)

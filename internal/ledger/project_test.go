@@ -290,14 +290,20 @@ func TestPauseNamesTheGrantIfTheCeilingHasRoom(t *testing.T) {
 
 func TestWithdrawnPatientsWhomAgentsReportAreNotDenied(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, projectTopology)
-	request := newStudyRequest("study", 4)
-	request.MaxDeniedFraction = 1
-	defer f.startStudy(request)()
-	testutil.Must(f.hospital.WithdrawPatients(f.ctx, &pomonav1.WithdrawPatientsRequest{Tokens: patient.JoinTokens(f.tokens[:60])}))
-	testutil.Must(f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{
-		Attempt: f.openAttempt("study", 1), PatientSet: encodeIndexes(f.indexes[60:]...), ExhaustedPatientSet: encodeIndexes(f.indexes[:60]...),
-	}))
-	percent := f.getStudy("study").DeniedPercent
-	testutil.ExpectFailure(t, percent > 5, "denied_percent is %d, expected 5", percent)
+	// Agents report the withdrawn half of the patients, and in the second case a further quarter.
+	for quarterCount, expectedPercent := range map[int]uint32{2: 5, 3: 25} {
+		f := startFixture(t, projectTopology)
+		request, reportedCount := newStudyRequest("study", 4), quarterCount*len(f.indexes)/4
+		request.MaxDeniedFraction = 1
+		stopStudy := f.startStudy(request)
+		testutil.Must(f.hospital.WithdrawPatients(f.ctx, &pomonav1.WithdrawPatientsRequest{Tokens: patient.JoinTokens(f.tokens[:len(f.tokens)/2])}))
+		testutil.Must(f.aggregator.ReserveAttempt(f.ctx, &pomonav1.ReserveAttemptRequest{
+			Attempt: f.openAttempt("study", 1), PatientSet: encodeIndexes(f.indexes[reportedCount:]...),
+			ExhaustedPatientSet: encodeIndexes(f.indexes[:reportedCount]...),
+		}))
+		if percent := f.getStudy("study").DeniedPercent; percent != expectedPercent {
+			t.Errorf("%d patients are reported: denied_percent is %d, expected %d", reportedCount, percent, expectedPercent)
+		}
+		stopStudy()
+	}
 }

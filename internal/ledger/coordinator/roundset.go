@@ -15,6 +15,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/ops/monitoring"
 	"github.com/pomona-consortium/pomona/internal/patient"
+	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // This file has the steps that are particular to an attempt. Its set goes to each shard as a delta from the set that
@@ -77,7 +78,12 @@ func (protocol *Protocol) reserveAttempt(
 	if !opened.Reservation.CountsExhausted {
 		return answers, nil, err
 	}
-	return answers, sumExhaustion(calls, cohort), err
+	exhaustion, reportedByShard := sumExhaustion(calls, cohort)
+	// Within the first step, a lower count changes nothing.
+	if err == nil && 100*(exhaustion.ExhaustedCount+exhaustion.HeldCount) > studyspec.DeniedPercentStep*exhaustion.NamedCount {
+		exhaustion.ExhaustedCount -= protocol.countWithdrawn(ctx, reportedByShard, shardTimeout)
+	}
+	return answers, exhaustion, err
 }
 
 func observeShardReplies(calls []router.Call, startTime time.Time) {
@@ -91,8 +97,10 @@ func observeShardReplies(calls []router.Call, startTime time.Time) {
 }
 
 // sumExhaustion leaves a shard that has not answered out of both sums, so that it moves the fraction in neither direction.
-func sumExhaustion(calls []router.Call, cohort *Cohort) *statev1.Exhaustion {
-	exhaustion := &statev1.Exhaustion{NamedCount: cohort.PostponedCount, HeldCount: cohort.HeldCount, IsComplete: cohort.HasAllOmissions}
+// reportedByShard has the part of cohort.Exhausted that is in the sums.
+func sumExhaustion(calls []router.Call, cohort *Cohort) (exhaustion *statev1.Exhaustion, reportedByShard map[uint32]patient.PackedSet) {
+	reportedByShard = map[uint32]patient.PackedSet{}
+	exhaustion = &statev1.Exhaustion{NamedCount: cohort.PostponedCount, HeldCount: cohort.HeldCount, IsComplete: cohort.HasAllOmissions}
 	var hasAnswered [patient.MaxShardCount]bool
 	for _, call := range calls {
 		if shard := call.GroupID.GetIndex(); call.Err == nil {
@@ -106,9 +114,29 @@ func sumExhaustion(calls []router.Call, cohort *Cohort) *statev1.Exhaustion {
 		if hasAnswered[shard] || cohort.PatientsByShard[shard].IsEmpty() {
 			exhaustion.ExhaustedCount += omitted.CountMembers()
 			exhaustion.NamedCount += omitted.CountMembers()
+			reportedByShard[shard] = omitted
 		}
 	}
-	return exhaustion
+	return exhaustion, reportedByShard
+}
+
+// countWithdrawn returns how many of the patients whom agents report as exhausted have withdrawn, which no account knows. A shard
+// that does not answer adds nothing, so an error can only overstate the denied fraction.
+func (protocol *Protocol) countWithdrawn(ctx context.Context, reportedByShard map[uint32]patient.PackedSet, shardTimeout time.Duration) (count uint64) {
+	var calls []router.Call
+	for _, shard := range slices.Sorted(maps.Keys(reportedByShard)) {
+		calls = append(calls, router.Call{
+			GroupID: sharding.MakeShardID(shard), IsQuery: true, Timeout: shardTimeout, Result: &statev1.ShardResult{},
+			Request: &statev1.ShardQuery{Operation: &statev1.ShardQuery_CountWithdrawn{CountWithdrawn: reportedByShard[shard].Encode()}},
+		})
+	}
+	protocol.environment.RunCalls(ctx, calls)
+	for _, call := range calls {
+		if call.Err == nil {
+			count += getShardResult(call).WithdrawnCount
+		}
+	}
+	return count
 }
 
 // maxBatchedPatientCount is the most patients of one shard whose admitted set may return in a batch of small calls.

@@ -377,6 +377,7 @@ type ShardQuery struct {
 	//	*ShardQuery_GetPriorSpend
 	//	*ShardQuery_ListPriorSpendReviews
 	//	*ShardQuery_GetMigrationProgress
+	//	*ShardQuery_CountWithdrawn
 	Operation     isShardQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -545,6 +546,15 @@ func (x *ShardQuery) GetGetMigrationProgress() *GetMigrationProgress {
 	return nil
 }
 
+func (x *ShardQuery) GetCountWithdrawn() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_CountWithdrawn); ok {
+			return x.CountWithdrawn
+		}
+	}
+	return nil
+}
+
 type isShardQuery_Operation interface {
 	isShardQuery_Operation()
 }
@@ -606,6 +616,11 @@ type ShardQuery_GetMigrationProgress struct {
 	GetMigrationProgress *GetMigrationProgress `protobuf:"bytes,52,opt,name=get_migration_progress,json=getMigrationProgress,proto3,oneof"`
 }
 
+type ShardQuery_CountWithdrawn struct {
+	// A patient set. A node of version 4 rejects it.
+	CountWithdrawn []byte `protobuf:"bytes,90,opt,name=count_withdrawn,json=countWithdrawn,proto3,oneof"`
+}
+
 func (*ShardQuery_Resolve) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetBalance) isShardQuery_Operation() {}
@@ -633,6 +648,8 @@ func (*ShardQuery_GetPriorSpend) isShardQuery_Operation() {}
 func (*ShardQuery_ListPriorSpendReviews) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetMigrationProgress) isShardQuery_Operation() {}
+
+func (*ShardQuery_CountWithdrawn) isShardQuery_Operation() {}
 
 // ShardResult answers a command or a query.
 type ShardResult struct {
@@ -682,6 +699,8 @@ type ShardResult struct {
 	ExhaustedCount uint64 `protobuf:"varint,90,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
 	// From version 5: the other patients whom it has denied for lack of allowance.
 	HeldCount uint64 `protobuf:"varint,91,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	// For count_withdrawn: the patients of its set who have withdrawn.
+	WithdrawnCount uint64 `protobuf:"varint,92,opt,name=withdrawn_count,json=withdrawnCount,proto3" json:"withdrawn_count,omitempty"`
 	// For ReserveBatch, in order of position. Every other transaction holds all of
 	// its patients.
 	BatchExceptions []*BatchException `protobuf:"bytes,60,rep,name=batch_exceptions,json=batchExceptions,proto3" json:"batch_exceptions,omitempty"`
@@ -890,6 +909,13 @@ func (x *ShardResult) GetExhaustedCount() uint64 {
 func (x *ShardResult) GetHeldCount() uint64 {
 	if x != nil {
 		return x.HeldCount
+	}
+	return 0
+}
+
+func (x *ShardResult) GetWithdrawnCount() uint64 {
+	if x != nil {
+		return x.WithdrawnCount
 	}
 	return 0
 }
@@ -4564,7 +4590,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13confirm_prior_spend\x187 \x01(\v2\".pomona.state.v1.ConfirmPriorSpendH\x00R\x11confirmPriorSpend\x12J\n" +
 	"\x0fmove_unrestated\x188 \x01(\v2\x1f.pomona.state.v1.MoveUnrestatedH\x00R\x0emoveUnrestated\x12D\n" +
 	"\rreserve_batch\x18< \x01(\v2\x1d.pomona.state.v1.ReserveBatchH\x00R\freserveBatchB\v\n" +
-	"\toperation\"\xe8\b\n" +
+	"\toperation\"\x93\t\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x18.pomona.state.v1.ResolveH\x00R\aresolve\x12>\n" +
@@ -4581,8 +4607,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x10get_study_spends\x18\x15 \x01(\v2\x1f.pomona.state.v1.GetStudySpendsH\x00R\x0egetStudySpends\x12G\n" +
 	"\x0fget_prior_spend\x182 \x01(\v2\x1d.pomona.state.v1.ShardPatientH\x00R\rgetPriorSpend\x12b\n" +
 	"\x18list_prior_spend_reviews\x183 \x01(\v2'.pomona.v1.ListPriorSpendReviewsRequestH\x00R\x15listPriorSpendReviews\x12]\n" +
-	"\x16get_migration_progress\x184 \x01(\v2%.pomona.state.v1.GetMigrationProgressH\x00R\x14getMigrationProgressB\v\n" +
-	"\toperation\"\x85\f\n" +
+	"\x16get_migration_progress\x184 \x01(\v2%.pomona.state.v1.GetMigrationProgressH\x00R\x14getMigrationProgress\x12)\n" +
+	"\x0fcount_withdrawn\x18Z \x01(\fH\x00R\x0ecountWithdrawnB\v\n" +
+	"\toperation\"\xae\f\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -4617,7 +4644,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\x12'\n" +
 	"\x0fexhausted_count\x18Z \x01(\x04R\x0eexhaustedCount\x12\x1d\n" +
 	"\n" +
-	"held_count\x18[ \x01(\x04R\theldCount\x12J\n" +
+	"held_count\x18[ \x01(\x04R\theldCount\x12'\n" +
+	"\x0fwithdrawn_count\x18\\ \x01(\x04R\x0ewithdrawnCount\x12J\n" +
 	"\x10batch_exceptions\x18< \x03(\v2\x1f.pomona.state.v1.BatchExceptionR\x0fbatchExceptions\"\xe7\x02\n" +
 	"\x06Enroll\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12)\n" +
@@ -5151,6 +5179,7 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardQuery_GetPriorSpend)(nil),
 		(*ShardQuery_ListPriorSpendReviews)(nil),
 		(*ShardQuery_GetMigrationProgress)(nil),
+		(*ShardQuery_CountWithdrawn)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[7].OneofWrappers = []any{}
 	file_pomona_state_v1_shard_proto_msgTypes[12].OneofWrappers = []any{}

@@ -869,6 +869,22 @@ func (m *ShardQuery_GetMigrationProgress) MarshalToSizedBufferVT(dAtA []byte) (i
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ShardQuery_CountWithdrawn) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ShardQuery_CountWithdrawn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.CountWithdrawn)
+	copy(dAtA[i:], m.CountWithdrawn)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CountWithdrawn)))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xd2
+	return len(dAtA) - i, nil
+}
 func (m *ShardResult) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -898,6 +914,13 @@ func (m *ShardResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithdrawnCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithdrawnCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HeldCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldCount))
@@ -5349,6 +5372,16 @@ func (m *ShardQuery_GetMigrationProgress) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ShardQuery_CountWithdrawn) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CountWithdrawn)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *ShardResult) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5531,6 +5564,9 @@ func (m *ShardResult) SizeVT() (n int) {
 	}
 	if m.HeldCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldCount))
+	}
+	if m.WithdrawnCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithdrawnCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8209,6 +8245,39 @@ func (m *ShardQuery) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ShardQuery_GetMigrationProgress{GetMigrationProgress: v}
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountWithdrawn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Operation = &ShardQuery_CountWithdrawn{CountWithdrawn: v}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9323,6 +9392,25 @@ func (m *ShardResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnCount", wireType)
+			}
+			m.WithdrawnCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithdrawnCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

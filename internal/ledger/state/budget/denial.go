@@ -1,6 +1,8 @@
 package budget
 
 import (
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
@@ -68,4 +70,12 @@ func (shard *Shard) countExhausted(denied []patient.Index, namedCount uint64, co
 		}
 	}
 	return exhaustedCount * deniedCount / sampleCount
+}
+
+func (shard *Shard) countWithdrawn(encodedSet []byte) *statev1.ShardResult {
+	requested, err := patient.ParsePackedSet(encodedSet)
+	if err != nil {
+		return reject(apierror.InvalidArgument, "count_withdrawn: %v", err)
+	}
+	return &statev1.ShardResult{WithdrawnCount: uint64(len(requested.ListCommonMembers(shard.withdrawn)))}
 }

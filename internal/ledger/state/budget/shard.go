@@ -197,6 +197,8 @@ func (shard *Shard) answerQuery(query *statev1.ShardQuery) *statev1.ShardResult 
 		return shard.listPriorSpendReviews(operation.ListPriorSpendReviews)
 	case *statev1.ShardQuery_GetMigrationProgress:
 		return shard.getMigrationProgress(operation.GetMigrationProgress)
+	case *statev1.ShardQuery_CountWithdrawn:
+		return shard.countWithdrawn(operation.CountWithdrawn)
 	case *statev1.ShardQuery_GetHold:
 		return shard.getHold(operation.GetHold)
 	case *statev1.ShardQuery_ListBudgets:

@@ -86,21 +86,27 @@ func ComputeStudyCosts(policies []*pomonav1.Policy, study *pomonav1.Study, spec 
 	return costs, nil
 }
 
-// ComputeSpentAmount uses the ledger's total if the caller may see it, and otherwise the reserved cost of the charged rounds.
-func ComputeSpentAmount(policy *pomonav1.Policy, study *pomonav1.Study, spec *studyspec.Spec) (*spentAmount, error) {
-	var spentUnits uint64
-	spent := &spentAmount{IsUpperBound: len(study.GetSpentUnits()) == 0 && health.CountChargedRounds(study) > 0}
-	if spent.IsUpperBound {
-		reservedUnits, _, err := studyplan.ListChargedRounds(spec, study).ComputeCost(int(policy.GetOrder()))
-		if err != nil {
-			return nil, err
-		}
-		// A ceiling may have been higher for a time, but the study's own share never changes.
-		spentUnits = min(reservedUnits, accounting.ComputeShareUnits(policy.GetCapacityUnits(), spec.GetMaxAllowanceShare()))
-	} else if id := int(policy.GetId()); id < len(study.GetSpentUnits()) {
-		spentUnits = study.SpentUnits[id]
+// ComputeSpentUnits uses the ledger's total if the caller may see it, and otherwise the reserved cost of the charged rounds.
+func ComputeSpentUnits(policy *pomonav1.Policy, study *pomonav1.Study, spec *studyspec.Spec) (spentUnits uint64, isUpperBound bool, _ error) {
+	if len(study.GetSpentUnits()) > 0 || health.CountChargedRounds(study) == 0 {
+		return accounting.GetUnits(study.GetSpentUnits(), int(policy.GetId())), false, nil
 	}
-	var err error
+	reservedUnits, _, err := studyplan.ListChargedRounds(spec, study).ComputeCost(int(policy.GetOrder()))
+	// A ceiling may have been higher for a time, but the study's own share never changes.
+	limitUnits := accounting.ComputeShareUnits(policy.GetCapacityUnits(), spec.GetMaxAllowanceShare())
+	if err != nil {
+		return limitUnits, true, err
+	}
+	return min(reservedUnits, limitUnits), true, nil
+}
+
+// ComputeSpentAmount describes the result of ComputeSpentUnits.
+func ComputeSpentAmount(policy *pomonav1.Policy, study *pomonav1.Study, spec *studyspec.Spec) (*spentAmount, error) {
+	spentUnits, isUpperBound, err := ComputeSpentUnits(policy, study, spec)
+	if err != nil {
+		return nil, err
+	}
+	spent := &spentAmount{IsUpperBound: isUpperBound}
 	spent.costAmount, err = newCostAmount(accounting.RoundUpToRDP(spentUnits), policy)
 	return spent, err
 }

@@ -102,8 +102,8 @@ func newStudyResult(study *pomonav1.Study) (studyResult, error) {
 		spec:              spec,
 		studyAllowance:    newStudyAllowance(study),
 	}
-	result.WaitsForAggregator = isDue && result.Aggregator == ""
-	result.WaitsForHospitals = isDue && result.Aggregator != "" && study.GetCurrentRound() == 1 && study.GetLatestAttempt() == 0
+	result.WaitsForAggregator = isDue && health.FindDelayCause(study) == health.DelayUnassigned
+	result.WaitsForHospitals = isDue && health.FindDelayCause(study) == health.DelayFirstAttempt
 	if isWaitingInQueue(study) {
 		result.State, result.StateReason = "queued", ""
 	}

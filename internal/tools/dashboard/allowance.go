@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -14,7 +15,7 @@ import (
 const (
 	// allowanceLifetime spaces the scans, each of which holds up a shard for milliseconds.
 	allowanceLifetime = 30 * time.Second
-	// partialAllowanceLifetime replaces it after a scan that missed a shard.
+	// partialAllowanceLifetime replaces it after a scan that missed a shard or a study.
 	partialAllowanceLifetime = 5 * time.Second
 	// nearlyExhaustedBinCount is the bins of the patients with less than a tenth of their allowance left.
 	nearlyExhaustedBinCount = budget.HistogramBinCount / 10
@@ -34,6 +35,8 @@ type policyAllowance struct {
 	Histogram [budget.HistogramBinCount]uint64 `json:"histogram"`
 	// Forecast is empty while no running study charges the policy.
 	Forecast []forecastRow `json:"forecast"`
+	// LacksStudies means that the two counts of exhausted patients and the forecast are unknown, because each depends on all studies.
+	LacksStudies bool `json:"lacks_studies"`
 }
 
 // allowanceScan is one pass over the shards.
@@ -45,13 +48,14 @@ type allowanceScan struct {
 	// warning says what is missing, if anything.
 	warning              string
 	leaderlessShardCount int
+	lacksStudies         bool
 }
 
 // isExpired is true at once for a scan without patients, which costs the shards nothing to repeat, and for
 // one that missed a shard that has a leader again in report.
 func (scan *allowanceScan) isExpired(report *health.Report) bool {
 	lifetime := allowanceLifetime
-	if scan.warning != "" {
+	if scan.warning != "" || scan.lacksStudies {
 		lifetime = partialAllowanceLifetime
 	}
 	return len(scan.policies) == 0 || time.Since(scan.time) >= lifetime ||
@@ -68,7 +72,7 @@ func countLeaderlessGroups(report *health.Report, kind string) (groupCount int) 
 }
 
 func (collector *collector) scanAllowance(
-	ctx context.Context, histories []*history, report *health.Report,
+	ctx context.Context, histories []*history, result *snapshot,
 ) allowanceScan {
 	policies := collector.catalog.policies
 	thresholdUnits := make([]uint64, budget.MaxPolicyCount)
@@ -77,7 +81,7 @@ func (collector *collector) scanAllowance(
 	}
 	var shards []uint32
 	var shardCount int
-	for _, group := range report.Groups {
+	for _, group := range result.Health.Groups {
 		if group.Kind == health.KindBudgetShard {
 			if shardCount++; group.LeaderNodeID != 0 {
 				shards = append(shards, group.Index)
@@ -87,6 +91,9 @@ func (collector *collector) scanAllowance(
 	totalsByPolicy, errs := collector.sumHistograms(ctx, shards, thresholdUnits, "")
 	scan := allowanceScan{time: time.Now(), policies: []policyAllowance{}, policyCount: len(policies)}
 	scan.leaderlessShardCount = shardCount - len(shards)
+	scan.lacksStudies = !result.HasAllStudies || slices.ContainsFunc(histories, func(history *history) bool {
+		return history.isRunning() && history.latestRelease == nil && history.lacksLatestRelease()
+	})
 	if missingCount := scan.leaderlessShardCount + len(errs); missingCount > 0 {
 		scan.warning = fmt.Sprintf("Remaining allowance omits the patients of %d of %d shards, which did not answer.",
 			missingCount, shardCount)
@@ -98,7 +105,9 @@ func (collector *collector) scanAllowance(
 			total.Name, total.Epsilon = policy.GetName(), policy.GetEpsilon()
 			lowBalanceCount := sumCounts(total.Histogram[:nearlyExhaustedBinCount])
 			total.NearlyExhaustedCount = lowBalanceCount - min(lowBalanceCount, total.ExhaustedCount)
-			total.Forecast = computeForecast(histories, policy, &total, thresholdUnits[uint8(policy.GetId())])
+			if total.LacksStudies = scan.lacksStudies; !total.LacksStudies {
+				total.Forecast = computeForecast(histories, policy, &total, thresholdUnits[uint8(policy.GetId())])
+			}
 			scan.policies = append(scan.policies, total)
 		}
 	}

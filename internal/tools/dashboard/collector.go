@@ -49,9 +49,9 @@ type snapshot struct {
 	IsSpendBound bool `json:"is_spend_bound"`
 	// Study is set only in the snapshot of one study's page.
 	Study *studyPage `json:"study,omitempty"`
-
-	// hasAllStudies is true if every decision group has listed its studies.
-	hasAllStudies bool
+	// HasAllStudies is true if every decision group has listed its studies, and HasAllPatients if Allowance covers every shard.
+	HasAllStudies  bool `json:"has_all_studies"`
+	HasAllPatients bool `json:"has_all_patients"`
 }
 
 type studyRow struct {
@@ -144,7 +144,7 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 		result.addWarning("Projects and the queue are missing or out of date: %v", catalogErr)
 	}
 	groups := listed.GetUnavailableDecisionGroups()
-	if result.hasAllStudies = len(groups) == 0; !result.hasAllStudies {
+	if result.HasAllStudies = len(groups) == 0; !result.HasAllStudies {
 		result.addWarning("The studies of decision groups %v and their spend are missing, because those groups did not answer.", groups)
 	}
 	histories := collector.updateHistories(ctx, listed.GetStudies(), result)
@@ -152,7 +152,7 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 	for index, history := range histories {
 		row := history.buildRow()
 		history.explainDelay(&row, collector.getTime())
-		row.SpentShares, row.GrantShares = history.computeShares(collector.catalog.policies, result.IsSpendBound)
+		row.SpentShares, row.GrantShares = history.computeShares(collector.catalog.policies)
 		result.Studies[index] = row
 	}
 	collector.catalog.addProjects(result)
@@ -163,14 +163,14 @@ func (collector *collector) collectSnapshot(ctx context.Context) *snapshot {
 	if result.Health != nil {
 		result.Overhead = computeOverhead(histories)
 		if collector.allowance.isExpired(result.Health) && collector.catalog.hasPolicies {
-			collector.allowance = collector.scanAllowance(ctx, histories, result.Health)
+			collector.allowance = collector.scanAllowance(ctx, histories, result)
 		}
-		result.AllowanceTimeUnixMs = collector.allowance.time.UnixMilli()
+		result.AllowanceTimeUnixMs, result.HasAllPatients = collector.allowance.time.UnixMilli(), collector.allowance.warning == ""
 		if result.Allowance = collector.allowance.policies; collector.allowance.warning != "" {
 			result.addWarning("%s", collector.allowance.warning)
 		}
 	}
-	if result.hasAllStudies {
+	if result.HasAllStudies {
 		result.NextStep = collector.findNextStep(histories)
 	}
 	return result

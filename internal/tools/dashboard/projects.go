@@ -3,11 +3,11 @@ package dashboard
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
+	"github.com/pomona-consortium/pomona/internal/cli/common"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
@@ -24,18 +24,8 @@ type projectRow struct {
 	Name   string   `json:"name"`
 	Owners []string `json:"owners"`
 	// OpenStudyCount is the studies whose grants have not returned.
-	OpenStudyCount int              `json:"open_study_count"`
-	Balances       []projectBalance `json:"balances"`
-}
-
-// projectBalance divides a project's share into three disjoint parts.
-type projectBalance struct {
-	// SpentShare includes the open studies' spend so far, which the catalog counts as granted.
-	SpentShare float64 `json:"spent_share"`
-	// UnspentShare is the rest of the open studies' grants.
-	UnspentShare float64 `json:"unspent_share"`
-	// RemainingShare is what the project can still grant, or nil if it has no limit.
-	RemainingShare *float64 `json:"remaining_share"`
+	OpenStudyCount int                     `json:"open_study_count"`
+	Balances       []common.ProjectBalance `json:"balances"`
 }
 
 type queueRow struct {
@@ -69,7 +59,7 @@ func (view *catalogView) fetchCatalog(ctx context.Context, ledger pomonav1connec
 	return err
 }
 
-// addProjects sets the policies, projects and queue of result, whose Studies have their spent shares.
+// addProjects sets the policies, projects and queue of result.
 func (view *catalogView) addProjects(result *snapshot) {
 	for _, policy := range view.policies {
 		row := policyRow{Name: policy.GetName(), UnlockPerYear: policy.GetUnlockPerYear()}
@@ -83,48 +73,31 @@ func (view *catalogView) addProjects(result *snapshot) {
 	if view.listed == nil {
 		return
 	}
-	spentSharesByStudy, grantsByProject := map[string][]float64{}, map[string][]*pomonav1.Grant{}
-	for _, study := range result.Studies {
-		spentSharesByStudy[study.Name] = study.SpentShares
-	}
+	openCountsByProject := map[string]int{}
 	result.Projects, result.Queue = []projectRow{}, []queueRow{}
 	for _, grant := range view.listed.GetGrants() {
-		if grantsByProject[grant.GetProject()] = append(grantsByProject[grant.GetProject()], grant); grant.GetQueuePosition() > 0 {
+		if openCountsByProject[grant.GetProject()]++; grant.GetQueuePosition() > 0 {
 			result.Queue = append(result.Queue, view.buildQueueRow(grant))
 		}
 	}
 	slices.SortFunc(result.Queue, func(a, b queueRow) int { return cmp.Compare(a.Position, b.Position) })
 	for _, project := range view.listed.GetProjects() {
-		result.Projects = append(result.Projects, view.buildProjectRow(project, grantsByProject[project.GetName()], spentSharesByStudy))
+		result.Projects = append(result.Projects, view.buildProjectRow(project, openCountsByProject[project.GetName()]))
 	}
 }
 
 func (view *catalogView) buildQueueRow(grant *pomonav1.Grant) queueRow {
 	row := queueRow{grant.GetQueuePosition(), grant.GetStudy(), grant.GetProject(), []float64{}, grant.GetExpectedStartUnixMs()}
 	for _, policy := range view.policies {
-		row.GrantShares = append(row.GrantShares, computeShare(grant.GetUnits(), policy))
+		row.GrantShares = append(row.GrantShares, common.ComputeShare(grant.GetUnits(), policy))
 	}
 	return row
 }
 
-func (view *catalogView) buildProjectRow(
-	project *pomonav1.Project, openGrants []*pomonav1.Grant, spentSharesByStudy map[string][]float64,
-) projectRow {
-	row := projectRow{project.GetName(), project.GetOwners(), len(openGrants), []projectBalance{}}
-	for index, policy := range view.policies {
-		balance := projectBalance{SpentShare: computeShare(project.GetSpentUnits(), policy)}
-		for _, grant := range openGrants {
-			var spentShare float64
-			if shares := spentSharesByStudy[grant.GetStudy()]; shares != nil {
-				spentShare = shares[index]
-			}
-			balance.SpentShare += spentShare
-			balance.UnspentShare += max(0, computeShare(grant.GetUnits(), policy)-spentShare)
-		}
-		if accounting.GetUnits(project.GetRemainingUnits(), int(policy.GetId())) < math.MaxUint64 {
-			balance.RemainingShare = new(computeShare(project.GetRemainingUnits(), policy))
-		}
-		row.Balances = append(row.Balances, balance)
+func (view *catalogView) buildProjectRow(project *pomonav1.Project, openStudyCount int) projectRow {
+	row := projectRow{project.GetName(), project.GetOwners(), openStudyCount, []common.ProjectBalance{}}
+	for _, policy := range view.policies {
+		row.Balances = append(row.Balances, common.NewProjectBalance(project, policy))
 	}
 	return row
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/cli/common"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -31,7 +32,7 @@ func TestSpendAndQueueMatchTheLedger(t *testing.T) {
 		checkEqual(t, "grant for "+principal, result.Studies[0].GrantShares, []float64{10 * reservedShare})
 		checkEqual(t, "project for "+principal, result.Projects, []projectRow{{
 			"cardiology", []string{"operator/admin", "researcher/owner"}, 2,
-			[]projectBalance{{expectedSpentShare, 20*reservedShare - expectedSpentShare, new(0.5 - 20*reservedShare)}},
+			[]common.ProjectBalance{{Policy: "standard", GrantedShare: 20 * reservedShare, RemainingShare: new(0.5 - 20*reservedShare)}},
 		}})
 		checkEqual(t, "queue for "+principal,
 			[]any{len(result.Queue), result.Queue[0].Study, result.Queue[0].ExpectedStartUnixMs > result.TimeUnixMs, result.Studies[1].Stage},

@@ -4,17 +4,21 @@ import (
 	"cmp"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/cli/common"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
-// spendBound caches what a study's rounds up to lastRound have reserved, by Rényi order.
+// spendBound caches the upper bounds of a study's spend.
 type spendBound struct {
-	lastRound    uint64
-	unitsByOrder map[uint32]uint64
+	chargedRoundCount uint64
+	unitsByPolicy     map[policyKey]uint64
 }
 
-func computeShare(unitsByPolicy []uint64, policy *pomonav1.Policy) float64 {
-	return accounting.ComputeShare(accounting.GetUnits(unitsByPolicy, int(policy.GetId())), policy.GetCapacityUnits())
+// policyKey has what a bound depends on. A restore can give a policy's ID to another.
+type policyKey struct {
+	order         uint32
+	capacityUnits uint64
 }
 
 // countFinishedRounds includes a round that is charged and not released yet.
@@ -50,30 +54,30 @@ func (history *history) isCharging(policy *pomonav1.Policy) bool {
 	return history.isRunning() && history.getReservedCost(policy) <= history.computeUnspentUnits(policy)
 }
 
-// computeSpendBound returns what the study's finished rounds have reserved, up to its limit. It depends only on public values.
-func (history *history) computeSpendBound(policy *pomonav1.Policy) uint64 {
-	bound := &history.spendBound
-	if lastRound := history.countFinishedRounds(); bound.unitsByOrder == nil || bound.lastRound != lastRound {
-		*bound = spendBound{lastRound, map[uint32]uint64{}}
+// computeSpentUnits returns the figure of "pomona study show".
+func (history *history) computeSpentUnits(policy *pomonav1.Policy) uint64 {
+	bound, key := &history.spendBound, policyKey{policy.GetOrder(), policy.GetCapacityUnits()}
+	if count := health.CountChargedRounds(history.study); bound.unitsByPolicy == nil || bound.chargedRoundCount != count {
+		*bound = spendBound{count, map[policyKey]uint64{}}
 	}
-	units, found := bound.unitsByOrder[policy.GetOrder()]
-	if !found {
-		units = history.spec.ComputeReservedUnits(bound.lastRound, int(policy.GetOrder()))
-		bound.unitsByOrder[policy.GetOrder()] = units
+	if units, found := bound.unitsByPolicy[key]; found {
+		return units
 	}
-	return min(units, history.getLimitUnits(policy))
+	// After an error, units is the study's limit.
+	units, isUpperBound, _ := common.ComputeSpentUnits(policy, history.study, history.spec)
+	if isUpperBound {
+		bound.unitsByPolicy[key] = units
+	}
+	return units
 }
 
 // computeShares returns, for each of policies, the spend of a patient who was in every round, and the grant. A study without
-// a project has no grantShares. isSpendBound is as in snapshot.
-func (history *history) computeShares(policies []*pomonav1.Policy, isSpendBound bool) (spentShares, grantShares []float64) {
+// a project has no grantShares.
+func (history *history) computeShares(policies []*pomonav1.Policy) (spentShares, grantShares []float64) {
 	for _, policy := range policies {
-		spentShare := computeShare(history.study.GetSpentUnits(), policy)
-		if isSpendBound {
-			spentShare = accounting.ComputeShare(history.computeSpendBound(policy), policy.GetCapacityUnits())
-		}
-		if spentShares = append(spentShares, spentShare); history.study.GetProject() != "" {
-			grantShares = append(grantShares, computeShare(history.study.GetGrantUnits(), policy))
+		spentShares = append(spentShares, accounting.ComputeShare(history.computeSpentUnits(policy), policy.GetCapacityUnits()))
+		if history.study.GetProject() != "" {
+			grantShares = append(grantShares, common.ComputeShare(history.study.GetGrantUnits(), policy))
 		}
 	}
 	return spentShares, grantShares

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ops/health"
 )
 
 // stallMargin covers a round's overhead and the takeover of its lease.
@@ -15,8 +16,10 @@ const (
 	causeUnassigned = "no aggregator runs it"
 	causeUnreleased = "its round is charged, but the aggregator and the trustees have not unmasked it"
 	// An aggregator opens an attempt only while some client waits for one.
-	causeNoTrainer = "no attempt opens, probably because no hospital has approved it and runs its trainer"
-	causeNoModel   = "its attempts end without a model"
+	causeFirstAttempt = "its first attempt has not opened, which needs hospitals that have approved it and run their trainers"
+	causeUnknown      = "the cause is unknown, because no server has reported one"
+	// noRetrySuffix follows the reason of a failed attempt that is older than the stall's timeout.
+	noRetrySuffix = "; no attempt has opened since"
 )
 
 // progress has the times at which snapshots first showed a study's current values. They stand in for the times of attempts
@@ -76,17 +79,18 @@ func (history *history) explainDelay(row *studyRow, now time.Time) {
 		}
 	}
 	isUndecided := study.GetUndecidedState() != pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED
-	hasNeverOpened := study.GetCurrentRound() == 1 && study.GetLatestAttempt() == 0
-	switch {
-	case !row.IsStalled && !hasNeverOpened:
+	switch cause := health.FindDelayCause(study); {
+	case !row.IsStalled && (study.GetCurrentRound() > 1 || study.GetLatestAttempt() > 0):
 		row.Reason = cmp.Or(row.Reason, failure)
-	case study.GetAggregatorName() == "":
+	case cause == health.DelayUnassigned:
 		row.Reason = causeUnassigned
-	case study.GetReleasePending():
+	case cause == health.DelayUnreleased:
 		row.Reason = causeUnreleased
-	case !isUndecided && (study.GetLatestAttempt() == 0 || now.Sub(attemptTime) > timeout):
-		row.Reason = causeNoTrainer
+	case cause == health.DelayFirstAttempt:
+		row.Reason = causeFirstAttempt
+	case failure != "" && !isUndecided && now.Sub(attemptTime) > timeout:
+		row.Reason = failure + noRetrySuffix
 	default:
-		row.Reason = cmp.Or(failure, causeNoModel)
+		row.Reason = cmp.Or(failure, causeUnknown)
 	}
 }

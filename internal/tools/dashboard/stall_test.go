@@ -27,10 +27,10 @@ func TestStalledStudyShowsItsCause(t *testing.T) {
 		expectedStalled bool
 		expectedReason  string
 	}{
-		{"no attempt", func(*history) {}, true, causeNoTrainer},
+		{"no attempt", func(*history) {}, true, causeUnknown},
 		{"at the timeout", func(history *history) { history.latestRelease.OpenTimeUnixMs = 1000 }, false, ""},
 		{"recent failure", func(history *history) { addFailure(history, now) }, true, "too few joined"},
-		{"no attempt since a failure", func(history *history) { addFailure(history, time.Unix(0, 0)) }, true, causeNoTrainer},
+		{"no attempt since a failure", func(history *history) { addFailure(history, time.Unix(0, 0)) }, true, "too few joined" + noRetrySuffix},
 		{"failure before the timeout", func(history *history) {
 			history.latestRelease.OpenTimeUnixMs = 1000
 			addFailure(history, now)
@@ -46,7 +46,7 @@ func TestStalledStudyShowsItsCause(t *testing.T) {
 		{"new study", func(history *history) {
 			history.study.CurrentRound, history.latestRelease = 1, nil
 			history.progress.recordChanges(nil, history.study, now)
-		}, false, causeNoTrainer},
+		}, false, causeFirstAttempt},
 		{"hidden attempts that fail", func(history *history) {
 			history.study.LatestAttempt, history.study.FailureReason, history.latestRelease = 3, "too few joined", nil
 			history.progress = progress{roundTime: time.Unix(0, 0), attemptTime: now}

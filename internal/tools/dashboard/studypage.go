@@ -209,7 +209,7 @@ func (collector *collector) collectStudySnapshot(ctx context.Context, overview *
 	}
 	index := slices.IndexFunc(overview.Studies, func(row studyRow) bool { return row.Name == name })
 	if index < 0 {
-		if overview.hasAllStudies {
+		if overview.HasAllStudies {
 			result.addWarning("Study %.200q does not exist.", name)
 		}
 		return result

@@ -28,9 +28,19 @@ function drawSection(id, data, createContent, setting = "") {
   section.hidden = !data;
   if (!data || drawnKeysBySection.get(id) === key || section.querySelector("a:active")) return;
   drawnKeysBySection.set(id, key);
-  const content = section.querySelector(".content"), focusedText = content.querySelector(":focus")?.textContent;
+  const content = section.querySelector(".content"), listControls = () => [...content.querySelectorAll("a, button")];
+  const focused = listControls().find((element) => element === document.activeElement);
   content.replaceChildren(...[createContent(data, section.clientWidth)].flat());
-  if (focusedText) [...content.querySelectorAll("a, button")].find((element) => element.textContent === focusedText)?.focus({ preventScroll: true });
+  if (focused) (listControls().find((element) => getFocusKey(element) === getFocusKey(focused)) ?? content).focus({ preventScroll: true });
+}
+
+// getFocusKey identifies a link or a button within its section.
+const getFocusKey = (element) => `${element.tagName} ${element.dataset.key ?? element.value}`;
+
+// formatPatients returns a count of a policyAllowance, which is undefined for a policy without a known patient.
+function formatPatients(policy, field, formatValue) {
+  if (policy ? policy.lacks_studies && field.endsWith("exhausted_count") : !snapshot.has_all_patients) return "unknown";
+  return (snapshot.has_all_patients ? "" : "≥ ") + formatValue(policy?.[field] ?? 0);
 }
 
 // drawPolicies returns the index of the selected policy. Until the user selects one, it is that with the most patients.
@@ -43,7 +53,7 @@ function drawPolicies({ policies, allowance }) {
   return select.selectedIndex = Math.max(0, names.indexOf(selectedPolicyName ?? defaultPolicyName));
 }
 
-function listOverviewTiles({ studies, queue, overhead, allowance }) {
+function listOverviewTiles({ studies, queue, overhead }, allowance) {
   const tiles = [], stalledCount = studies?.filter((study) => study.is_stalled).length;
   if (studies) tiles.push(["Running studies", [formatCount(studies.filter(isRunning).length), createElement("small", { class: "muted" }, ` of ${formatCount(studies.length)}`)]]);
   if (stalledCount) tiles.push(["Stalled", createText("bad", formatCount(stalledCount))]);
@@ -53,7 +63,7 @@ function listOverviewTiles({ studies, queue, overhead, allowance }) {
     for (const [label, field] of [
       ["Patients", "patient_count"], ["Exhausted", "exhausted_count"],
       ["Nearly exhausted", "nearly_exhausted_count"], ["Withdrawn", "withdrawn_count"],
-    ]) tiles.push([label, formatCompact(sumValues(allowance, (policy) => policy[field]))]);
+    ]) tiles.push([label, formatPatients(allowance.policy, field, formatCompact)]);
   }
   return tiles;
 }
@@ -79,21 +89,23 @@ function createGrantNotice(histogram, unspentShare) {
 }
 
 function createAllowance({ policy, unspentShare }, width) {
-  if (!policy) return createNotice("No patient is enrolled under this policy.");
+  if (!policy) return createNotice(snapshot.has_all_patients ? "No patient is enrolled under this policy." : "Unknown while shards do not answer.");
+  const describeCount = (field, label) => `${formatPatients(policy, field, formatCount)} ${label}`;
+  const noForecastText = policy.lacks_studies ? "The forecast is unknown while studies are missing." : "No forecast: no running study is charging this policy.";
   const scenarios = [["At the average rate", "average_seconds"], ["If in every study", "earliest_seconds"]];
   return [
     createElement("div", { class: "legend" },
-      createText("good", `${formatCount(policy.patient_count)} patients`),
-      createText("bad", `${formatCount(policy.exhausted_count)} exhausted`),
-      createText("warning", `${formatCount(policy.nearly_exhausted_count)} nearly exhausted`),
-      createText("muted", `${formatCount(policy.withdrawn_count)} withdrawn`),
+      createText("good", describeCount("patient_count", "patients")),
+      createText("bad", describeCount("exhausted_count", "exhausted")),
+      createText("warning", describeCount("nearly_exhausted_count", "nearly exhausted")),
+      createText("muted", describeCount("withdrawn_count", "withdrawn")),
       createText("muted", `Epsilon ${Number(policy.epsilon.toPrecision(4))}`),
       createText("muted", `Read at ${formatTime(snapshot.allowance_time_unix_ms)}`)),
     createHistogram(policy.histogram, width),
-    policy.forecast.length === 0 ? createNotice("No forecast: no running study is charging this policy.") : createTable(scenarios, [
+    !policy.forecast?.length ? createNotice(noForecastText) : createTable(scenarios, [
       ["Until exhausted", ([label]) => label],
       ...policy.forecast.map((row) => [`${row.percent}% of patients`, ([, key]) => row[key] === null ? "not reached" : formatDuration(row[key]), "number"])]),
-    ...unspentShare > 1e-12 ? [createGrantNotice(policy.histogram, unspentShare)] : [],
+    ...unspentShare > 1e-12 && snapshot.has_all_studies && snapshot.has_all_patients ? [createGrantNotice(policy.histogram, unspentShare)] : [],
   ];
 }
 
@@ -103,9 +115,9 @@ function drawStudies(studies) {
   const matches = studies?.filter((study) =>
     [study.name, study.project, study.owner, study.stage, study.is_stalled ? "stalled" : ""].join(" ").toLowerCase().includes(filter));
   drawSection("studies", matches, () => {
-    if (matches.length === 0) return createNotice(filter ? "No study matches the filter." : "No study exists.");
+    if (matches.length === 0) return createNotice(filter ? "No study matches the filter." : snapshot.has_all_studies ? "No study exists." : "Unknown.");
     return createStudies(matches, studyOrder, Boolean(snapshot.overhead), getSpentHeading());
-  }, [filter, studyOrder]);
+  }, [filter, studyOrder, snapshot.has_all_studies]);
   const names = new Set(matches?.map((study) => study.name));
   drawSection("refusals", snapshot.refusals?.filter((refusal) => names.has(refusal.study)), createRefusals);
 }
@@ -177,8 +189,6 @@ function drawSections() {
   const policyIndex = drawPolicies(snapshot), policy = snapshot.policies?.[policyIndex], nowUnixMs = snapshot.time_unix_ms;
   const studies = snapshot.studies?.map((study) => addDerivedFields(study, nowUnixMs, policyIndex));
   const study = snapshot.study && addDerivedFields(snapshot.study, nowUnixMs, policyIndex);
-  const tiles = study ? listStudyTiles(study, getSpentHeading()) : listOverviewTiles(snapshot);
-  findElement("summary").replaceChildren(...tiles.map(createTile));
 
   drawSection("study-heading", getStudyName() && (study ?? { name: getStudyName() }), createStudyHeading);
   drawSection("metrics", study, createMetrics);
@@ -186,11 +196,13 @@ function drawSections() {
 
   const unspentShare = sumValues(studies ?? [], (study) => hasEnded(study) ? 0 : Math.max(0, (study.grant_share ?? 0) - (study.spent_share ?? 0)));
   const allowance = snapshot.allowance && { policy: snapshot.allowance.find(({ name }) => name === policy?.name), unspentShare };
+  const tiles = study ? listStudyTiles(study, getSpentHeading()) : listOverviewTiles(snapshot, allowance);
+  findElement("summary").replaceChildren(...tiles.map(createTile));
   drawSection("next-step", snapshot.next_step, createNextStep);
   drawSection("overhead", snapshot.overhead, createOverhead);
-  drawSection("allowance", allowance, createAllowance, snapshot.allowance_time_unix_ms);
+  drawSection("allowance", allowance, createAllowance, [snapshot.allowance_time_unix_ms, snapshot.has_all_studies, snapshot.has_all_patients]);
   drawStudies(studies);
-  drawSection("projects", policy && snapshot.projects, (projects) => createProjects(projects, policyIndex, getSpentHeading()), policyIndex);
+  drawSection("projects", policy && snapshot.projects, (projects) => createProjects(projects, policyIndex), policyIndex);
   const hasQueue = snapshot.queue && (snapshot.queue.length > 0 || policy?.pool_share !== undefined);
   drawSection("queue", hasQueue && snapshot.queue, (queue) => createQueue(queue, policy, policyIndex, nowUnixMs), [policy, nowUnixMs]);
   drawSection("groups", snapshot.health?.groups, createGroups);

@@ -7,17 +7,17 @@ import {
 const listAdvice = "'pomona project list' prints all of them.";
 
 // createProjects lists the project that has spent most first.
-export function createProjects(projects, policyIndex, spentHeading) {
+export function createProjects(projects, policyIndex) {
   if (projects.length === 0) return createNotice("No project that you may see exists.");
   const rows = projects.map((project) => ({ ...project, ...project.balances[policyIndex] })).sort((a, b) => b.spent_share - a.spent_share);
   const createBar = (row) => row.remaining_share === null ? "" : createShareBar(
-    [["good", row.spent_share], ["active", row.unspent_share]], row.spent_share + row.unspent_share + row.remaining_share);
+    [["good", row.spent_share], ["active", row.granted_share]], row.spent_share + row.granted_share + row.remaining_share);
   return createLimitedTable(rows, listAdvice, [
     ["Project", (row) => row.name, "title"],
     ["Owners", (row) => createText("muted", row.owners.join(", ")), "wrap wide"],
     ["Open studies", (row) => formatCount(row.open_study_count), "number"],
-    [spentHeading, (row) => createText("good", formatShare(row.spent_share)), "number"],
-    ["Granted, unspent", (row) => createText("active", formatShare(row.unspent_share)), "number"],
+    ["Spent", (row) => createText("good", formatShare(row.spent_share)), "number"],
+    ["Granted to open studies", (row) => createText("active", formatShare(row.granted_share)), "number"],
     ["Left to grant", (row) => row.remaining_share === null ? "no limit" : formatShare(row.remaining_share), "number"],
     ["Use of its share", createBar, "bar"],
   ]);

@@ -76,7 +76,7 @@ export function createStudies(studies, order, hasTimings, spentHeading) {
 export function createRefusals(refusals) {
   if (refusals.length === 0) return createNotice("No recent refusal in the listed studies whose attempts you may see.");
   return createLimitedTable(refusals, filterAdvice, [
-    ["Study", (refusal) => createStudyLink(refusal.study), "title"],
+    ["Study", (refusal) => createStudyLink(refusal.study, JSON.stringify([refusal.study, refusal.state, refusal.reason])), "title"],
     ["Attempts", (refusal) => formatCount(refusal.count), "number"],
     ["Latest", (refusal) => createText("muted", formatTime(refusal.time_unix_ms))],
     ["Round", (refusal) => `${formatCount(refusal.round)}, attempt ${refusal.attempt}`],

@@ -13,7 +13,8 @@ export const createElement = (tag, attributes, ...children) => fillElement(docum
 const createShape = (tag, attributes, ...children) => fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 export const createText = (className, text) => createElement("span", { class: className }, text);
 export const createBadge = (className, text) => createText(`badge ${className}`, text);
-export const createStudyLink = (name) => createElement("a", { href: `?${new URLSearchParams({ study: name })}` }, name);
+// key must be unique in the link's section, which keeps the keyboard's focus by it.
+export const createStudyLink = (name, key = name) => createElement("a", { href: `?${new URLSearchParams({ study: name })}`, "data-key": key }, name);
 export const createNotice = (text) => createElement("p", { class: "empty" }, text);
 
 // Each column is [heading, function from a row to the cell's content, optional class]. A narrow screen shows each

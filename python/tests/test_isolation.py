@@ -485,11 +485,32 @@ def test_compiled_function_runs_eagerly(dataset):
     assert LocalTrainer(model, dataset, OWNERS, nn.MSELoss(), vectorize=False).run_round().any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: a patient's copy is always contiguous")
-def test_contiguous_copies_a_column_major_record():
-    def compute_loss(model, rows):
-        shifted = rows.contiguous()
-        shifted -= 1
-        return (model(shifted) + model(rows)).square().mean()
+def create_strided_patients():
+    """Return contiguous, column-major and transposed rows, and slices of wider and of column-major tables."""
+    wide, column_major = torch.rand(4, 5), torch.rand(3, 12).T
+    return [torch.rand(4, 3), torch.rand(3, 4).T, torch.rand(3, 4).T, wide[:, :3], column_major[4:8], column_major[8:]]
 
-    check_study(nn.Linear(3, 1), [torch.rand(3, 4).T for _ in range(5)], compute_loss, [torch.rand(3, 4).T], 100)
+
+@pytest.mark.parametrize("vectorize", [True, False])
+@pytest.mark.parametrize("convert", [torch.Tensor.contiguous, lambda rows: rows.T.contiguous().T, torch.flatten])
+def test_contiguous_copies_a_column_major_record(convert, vectorize):
+    def compute_loss(model, rows):
+        shifted = convert(rows)
+        shifted -= 1
+        return (model(shifted.reshape(4, 3)) + model(rows)).square().mean()
+
+    model, patients, example = nn.Linear(3, 1), create_strided_patients(), torch.rand(4, 3)
+    study = check_study(model, patients, compute_loss, [example], 100, vectorize=vectorize)
+    assert study.is_batched.all() == (vectorize and convert is torch.Tensor.contiguous)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
+def test_view_that_the_examples_accept_fails_for_no_strides(vectorize):
+    def compute_loss(model, rows):
+        return model(rows.view(-1)).square().sum()
+
+    model, patients = nn.Linear(12, 1), create_strided_patients()
+    study = LocalStudy(model, patients, compute_loss, [torch.rand(4, 3)], vectorize=vectorize)
+    expected = sum_clipped_gradients(model, (compute_loss(model, rows.contiguous()) for rows in patients))
+    assert compute_relative_error(study.run_round(), expected) < 1e-5
+    assert study.is_batched.all() == vectorize

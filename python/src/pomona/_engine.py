@@ -18,7 +18,7 @@ from pomona import _preflight
 from pomona._clipping import get_max_patient_count
 from pomona._isolation import PatientFunction, PatientRunner
 from pomona._metrics import collect_metrics
-from pomona._patients import Indexes, Layout, PatientList, PatientTable, find_layout
+from pomona._patients import Indexes, Layout, PatientList, PatientTable, Strides, apply_strides, find_layout
 from pomona._planning import BatchPlan, BatchPlanner, BatchSizes, count_values
 from pomona._processes import Channel, WorkerPool, fork_lock
 from pomona._scheduler import Assignment, Report, RoundScheduler
@@ -183,7 +183,7 @@ def _prepare_worker(
     unshare_memory(runner.find_objects().objects.values())
     own_weights = {name: parameter.detach().clone() for name, parameter in runner.parameters.items()}
     weights, summaries, planned = _preflight.generate_weights(runner.parameters), {}, {}
-    loss_plans: list[tuple[Layout, BatchPlan]] = []
+    loss_plans: list[tuple[tuple[Layout, tuple[Strides, ...]], BatchPlan]] = []
     for is_evaluation, cohort in trainer.cohorts.items():
         runner.set_weights(weights, is_evaluation)
         examples = cohort.select_examples(runner)
@@ -207,7 +207,7 @@ def _plan_cohort(
     runner: PatientRunner,
     patients: PatientTable,
     examples: Sequence[Any],
-    loss_plans: list[tuple[Layout, BatchPlan]],
+    loss_plans: list[tuple[tuple[Layout, tuple[Strides, ...]], BatchPlan]],
 ) -> tuple[list[BatchPlan], CohortSummary]:
     """Plan for evaluation if `runner` is prepared for it. `loss_plans` caches the plans of the loss.
 
@@ -222,16 +222,17 @@ def _plan_cohort(
     layout_indexes, plan_indexes = patients.match_layouts(layouts), np.full(len(patients), -1)
     plans, planner = [], None
     for layout_index in np.unique(layout_indexes[layout_indexes >= 0]).tolist():
-        layout, example = layouts[layout_index], distinct_examples[layout_index]
-        try:
-            min_value_count = min(map(count_values, distinct_examples))
-            planner = planner or BatchPlanner(runner, trainer.max_batch_bytes, min_value_count)
-            if (plan := next((plan for known, plan in loss_plans if known == layout), None)) is None:
-                loss_plans.append((layout, plan := planner.plan_training(example)))
-            plans.append(planner.plan_evaluation(example, plan) if False in runner.modes else plan)
-            plan_indexes[layout_indexes == layout_index] = len(plans) - 1
-        except Exception as error:
-            reasons.append(str(error).partition("\n")[0] or type(error).__name__)
+        for strides, indexes in patients.group_by_strides(np.flatnonzero(layout_indexes == layout_index)).items():
+            key, example = (layouts[layout_index], strides), apply_strides(distinct_examples[layout_index], strides)
+            try:
+                min_value_count = min(map(count_values, distinct_examples))
+                planner = planner or BatchPlanner(runner, trainer.max_batch_bytes, min_value_count)
+                if (plan := next((plan for known, plan in loss_plans if known == key), None)) is None:
+                    loss_plans.append((key, plan := planner.plan_training(example)))
+                plans.append(planner.plan_evaluation(example, plan) if False in runner.modes else plan)
+                plan_indexes[indexes] = len(plans) - 1
+            except Exception as error:
+                reasons.append(str(error).partition("\n")[0] or type(error).__name__)
     if (layout_indexes < 0).any():
         reason = "no example consists of tensors with their containers, key order, shapes and dtypes"
         reasons.append(reason if trainer.vectorize else "vectorize is False")

@@ -8,7 +8,8 @@ import inspect
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext
-from typing import Any, NamedTuple
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import torch
@@ -18,7 +19,7 @@ from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.nn.utils import parametrize
 from torch.overrides import TorchFunctionMode, redispatch_function
 
-from pomona._patients import copy_patient
+from pomona._patients import copy_patient, find_strides
 from pomona._randomness import seed_generators
 from pomona._references import GENERATOR_TYPES, ObjectGraph, find_patient_references
 from pomona._state import StateSnapshot, has_plain_storage
@@ -27,6 +28,7 @@ from pomona._weights import Tensors, _create_address_array, split_tensors, unwra
 
 # It maps the model and one patient to a result.
 PatientFunction = Callable[[Any, Any], Any]
+Result = TypeVar("Result")
 
 _HOOK_ATTRIBUTES = ("_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks")
 # These return an alias through which a write does not increment the tensor's version counter.
@@ -112,6 +114,20 @@ def _compute_precise_attention(function: Any, arguments: Any, keywords: dict[str
     return destination.copy_(result)
 
 
+def call_with_strides(call: Callable[[bool], Result], patient: Any) -> Result:
+    """Call with keeps_strides, because the strides decide which tensors a write reaches.
+
+    If PyTorch refuses them, as `view` can, repeat the call without. Otherwise a function that accepts the contiguous
+    examples could fail for every real patient, who would be charged.
+    """
+    try:
+        return call(True)
+    except RuntimeError:
+        if not any(map(find_strides, find_patient_references(patient).tensors)):
+            raise
+    return call(False)
+
+
 class PatientRunner:
     """Call `set_weights`, and then compute any number of patients."""
 
@@ -178,7 +194,12 @@ class PatientRunner:
 
     @contextmanager
     def isolate_call(
-        self, is_training: bool, seed: int, monitor: _Monitor | None = None, patient: Any = None
+        self,
+        is_training: bool,
+        seed: int,
+        monitor: _Monitor | None = None,
+        patient: Any = None,
+        keeps_strides: bool = False,
     ) -> Iterator[Any]:
         """Provide the round's weights, the streams of `seed` and a copy of `patient`. Undo every change on exit."""
         mode = self.modes[is_training]
@@ -195,7 +216,7 @@ class PatientRunner:
         eager_mode = torch.compiler.set_stance("force_eager") if "torch._dynamo" in sys.modules else nullcontext()
         with torch.set_grad_enabled(is_training), eager_mode:
             try:
-                patient = copy_patient(patient)
+                patient = copy_patient(patient, keeps_strides)
                 if references.generators:
                     seed_generators(seed, mode.generators + find_patient_references(patient).generators)
                 with monitor or nullcontext():
@@ -218,13 +239,19 @@ class PatientRunner:
         return convert_loss("the result of compute_loss", self._compute_loss(self.model, patient))
 
     def compute_gradient(self, patient: Any, seed: int = 0) -> GradientResult:
-        with self.isolate_call(True, seed, _Monitor(), patient) as copied:
+        return call_with_strides(partial(self._compute_gradient, patient, seed), patient)
+
+    def _compute_gradient(self, patient: Any, seed: int, keeps_strides: bool) -> GradientResult:
+        with self.isolate_call(True, seed, _Monitor(), patient, keeps_strides) as copied:
             if (loss := self.call_function(True, copied)).requires_grad:
                 torch.autograd.backward(loss)  # Reentrant activation checkpointing does not support autograd.grad.
             return GradientResult(loss.clone(), [parameter.grad for parameter in self.parameters.values()])
 
     def compute_metrics(self, patient: Any, seed: int = 0) -> Tensors:
-        with self.isolate_call(False, seed, _Monitor(), patient) as copied:
+        return call_with_strides(partial(self._compute_metric_fields, patient, seed), patient)
+
+    def _compute_metric_fields(self, patient: Any, seed: int, keeps_strides: bool) -> Tensors:
+        with self.isolate_call(False, seed, _Monitor(), patient, keeps_strides) as copied:
             # A result may view state that is about to be restored.
             return {name: value.detach().clone() for name, value in self.call_function(False, copied).items()}
 

@@ -3,6 +3,7 @@
 import copy
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,6 +13,8 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_leaves, tree_map, tree_unflatten
 
 Indexes = NDArray[np.intp]
+# The strides of a tensor's copy, or None for a contiguous one.
+Strides = tuple[int, ...] | None
 
 
 class Layout(NamedTuple):
@@ -33,25 +36,57 @@ def _is_dense_tensor(value: Any) -> bool:
     return type(value) is torch.Tensor and value.layout == torch.strided and value.is_cpu and not value.is_nested
 
 
+def find_strides(tensor: torch.Tensor) -> Strides:
+    """Return strides with which `contiguous` and `reshape` copy exactly if they copy `tensor`.
+
+    They have its order of dimensions, and one unused element wherever it has any. So they do not depend on the size of
+    the table that it may view.
+    """
+    if not _is_dense_tensor(tensor) or tensor.is_quantized or tensor.is_contiguous():
+        return None
+    strides, extent, own_extent = [1] * tensor.ndim, 1, 1
+    for own_stride, dimension in sorted((stride, index) for index, stride in enumerate(tensor.stride())):
+        if (size := tensor.shape[dimension]) > 1:
+            strides[dimension] = extent + (own_stride != own_extent)
+            extent, own_extent = strides[dimension] * size, own_stride * size
+    return tuple(strides)
+
+
+def copy_tensor(tensor: torch.Tensor, strides: Strides) -> torch.Tensor:
+    if strides is None:
+        return tensor.detach().clone(memory_format=torch.contiguous_format)
+    return tensor.new_empty_strided(tensor.shape, strides).copy_(tensor.detach())
+
+
 class _TensorCopier(TorchFunctionMode):
     """Makes deepcopy copy only a tensor's own values, and not the whole table that it may view."""
 
+    def __init__(self, keeps_strides: bool) -> None:
+        super().__init__()
+        self._keeps_strides = keeps_strides
+
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         if function is torch.Tensor.__deepcopy__ and _is_dense_tensor(arguments[0]):
-            return _copy_leaf(arguments[0])
+            return _copy_leaf(self._keeps_strides, arguments[0])
         return function(*arguments, **keywords or {})
 
 
-def _copy_leaf(leaf: Any) -> Any:
+def _copy_leaf(keeps_strides: bool, leaf: Any) -> Any:
     if _is_dense_tensor(leaf):
-        return leaf.detach().clone(memory_format=torch.contiguous_format)
-    with _TensorCopier():
+        return copy_tensor(leaf, find_strides(leaf) if keeps_strides else None)
+    with _TensorCopier(keeps_strides):
         return copy.deepcopy(leaf)
 
 
-def copy_patient(patient: Any) -> Any:
-    """Return a copy that a call may modify. Its tensors have the strides of a traced call's."""
-    return tree_map(_copy_leaf, patient)
+def copy_patient(patient: Any, keeps_strides: bool = False) -> Any:
+    """Return a copy that a call may modify. Its tensors are contiguous, or else have the result of `find_strides`."""
+    return tree_map(partial(_copy_leaf, keeps_strides), patient)
+
+
+def apply_strides(example: Any, strides: Sequence[Strides]) -> Any:
+    """Return a copy of `example`, which has a Layout, with one of `strides` for each tensor."""
+    leaves, structure = tree_flatten(example)
+    return tree_unflatten([copy_tensor(*pair) for pair in zip(leaves, strides, strict=True)], structure)
 
 
 class PatientList:
@@ -78,6 +113,13 @@ class PatientList:
                 if actual == layouts[layout_index]:
                     matches[index], self._leaves[index] = layout_index, tree_leaves(patient)
         return matches
+
+    def group_by_strides(self, indexes: Indexes) -> dict[tuple[Strides, ...], Indexes]:
+        """Divide patients who match one layout by the strides of their tensors' copies."""
+        groups = defaultdict(list)
+        for index in indexes.tolist():
+            groups[tuple(map(find_strides, self._leaves[index]))].append(index)
+        return {strides: np.array(members) for strides, members in groups.items()}
 
     @torch.no_grad()
     def stack_patients(self, indexes: Indexes) -> list[torch.Tensor]:
@@ -109,6 +151,9 @@ class RowTable:
             if layout == Layout(self._structure, tensors):
                 matches[row_counts == row_count] = layout_index
         return matches
+
+    def group_by_strides(self, indexes: Indexes) -> dict[tuple[Strides, ...], Indexes]:
+        return {(None,) * len(self._columns): indexes}
 
     def stack_patients(self, indexes: Indexes) -> list[torch.Tensor]:
         starts, row_count = self._offsets[indexes], int(self._offsets[indexes[0] + 1] - self._offsets[indexes[0]])

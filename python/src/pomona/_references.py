@@ -122,15 +122,19 @@ class PatientReferences(NamedTuple):
     shared: list[Any]
     # The patient's own random generators.
     generators: list[Any]
+    tensors: list[torch.Tensor]
 
 
 def find_patient_references(patient: object) -> PatientReferences:
     """This runs none of the program's code."""
-    references, visited = PatientReferences([], []), {}
+    references, visited = PatientReferences([], [], []), {}
     pending: list[Any] = [patient]
     while pending:
         kind: Any = type(value := pending.pop())
-        if kind in _SCALAR_TYPES or kind is torch.Tensor or id(value) in visited:
+        if kind is torch.Tensor:
+            references.tensors.append(value)
+            continue
+        if kind in _SCALAR_TYPES or id(value) in visited:
             continue
         visited[id(value)] = value
         if kind in _CONTAINER_TYPES:

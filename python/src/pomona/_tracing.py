@@ -1,7 +1,7 @@
 """Records a plain call for a fictitious patient as a program of allowlisted operations.
 
 No such operation passes a value of a record or of a weight to Python. So the call would run the same operations for any
-patient with those shapes, and a batch runs the program instead of the caller's code.
+patient with those shapes and strides, and a batch runs the program instead of the caller's code.
 """
 
 import dis
@@ -9,7 +9,7 @@ import inspect
 import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from types import CodeType
 from typing import Any, NamedTuple
 
@@ -30,7 +30,7 @@ from pomona._allowlist import (
     VectorizationError,
 )
 from pomona._decompositions import call_decomposed, is_fused
-from pomona._isolation import PatientRunner, restore_keywords
+from pomona._isolation import PatientRunner, call_with_strides, restore_keywords
 from pomona._patients import copy_patient
 from pomona._randomness import detect_entropy_use, hash_generators
 from pomona._state import has_plain_storage
@@ -300,13 +300,16 @@ class CallTracer:
             }
 
     def trace_call(self, example: Any) -> Program:
-        """Raise an exception, usually VectorizationError, unless a batch can compute patients with these shapes."""
+        """Raise an exception, usually VectorizationError, unless a batch can compute patients like `example`."""
+        return call_with_strides(partial(self._trace_copy, example), example)
+
+    def _trace_copy(self, example: Any, keeps_strides: bool) -> Program:
         runner, is_training = self._runner, self._is_training
         with runner.isolate_call(is_training, 0):
-            if detect_entropy_use(lambda: runner.call_function(is_training, copy_patient(example))):
+            if detect_entropy_use(lambda: runner.call_function(is_training, copy_patient(example, keeps_strides))):
                 raise VectorizationError("the model or the loss creates a random generator without a seed")
         with runner.isolate_call(is_training, 0):
-            digest, patient = hash_generators(self._mode.generators), copy_patient(example)
+            digest, patient = hash_generators(self._mode.generators), copy_patient(example, keeps_strides)
             tracer = _Tracer([*runner.parameters.values(), *tree_leaves(patient)], self._constants, self._storages)
             program = tracer.record_call(runner.call_function, is_training, patient)
             if hash_generators(self._mode.generators) != digest:

@@ -118,7 +118,9 @@ def check_releases(cluster: DevCluster, study: str, kinds_by_hospital: list[list
     # Only the loop can skip a patient. Elsewhere that record has a zero gradient and a loss.
     counted = [kind for kinds in kinds_by_hospital for kind in kinds if kind in ("valid", "stateful")]
     count = len(counted) + sum(kinds.count("skipped") for kinds in kinds_by_hospital[1:])
+    # A failure is evaluated as a NaN is. The loop skips those patients instead.
     nan_count = sum(kinds.count("nan") for kinds in kinds_by_hospital)
+    nan_count += sum(kinds.count("failing") for kinds in kinds_by_hospital[1:])
 
     means = -cluster.download_model(study)["weight"].numpy() / LEARNING_RATE
     released_count = sums.max() / means[sums.argmax()]

@@ -66,3 +66,50 @@ The workload's dropouts allow a mean of 1,925 survivors, so a shorter round must
 - **Waiting also loses clients.** A relay with a dropout sends its sum about 1.5 s before the deadline. Three such sums, of 113, 45 and 16 clients, took 1.9 to 3.3 s and were refused, although the rounds had been idle since second 9.3.
   All three went to the aggregator whose machine had 33% steal time.
 - **Leaders follow steal time, in both directions.** Under the load all 21 groups moved at second 12, and back at second 132, when the first machine's share had fallen for 10 s. The second move took that interval's p99 to 155 ms.
+
+## Three sites, before
+
+`three_sites.json` has the same studies with 64 clients each and no relays, for 300 s. It ran on 5 ledger machines of 8 cores, 9 aggregators of 4, 7 trustees of 2 and 12 generators of 8, dealt to three sites
+40 ms apart, for 34 core-hours. Each site had a third of the hospitals and one S3 server. All `s3://` locations share an endpoint, so a proxy on each ledger machine routed requests by bucket.
+The transactions came from site 0. The build was 99751ecd, whose service is that of f5860fec.
+
+| Second | Fault |
+| --- | --- |
+| 80 to 151 | Site 0, which leads, loses power silently: its two ledger nodes, three aggregators and S3 server, and one trustee. Unsynced writes are dropped, except the S3 server's. The trigger was the time, not a commit. |
+| 126 | Site 2's only ledger machine loses power, and restarts within a second. |
+| 232 to 262 | Site 1's ledger nodes, aggregators and S3 server are cut off. |
+
+The hospitals and the other trustees kept running, as the workload defines. Site 0 has three trustees, so its complete loss would have stopped every round.
+
+**The run is valid, and has no violation. It failed both latency limits.** As in every run of `fleet`, the trustees' reveals were not observed. The check took under a minute, and no generator used over 8 GB.
+
+| | Measured | To pass |
+| --- | --- | --- |
+| All rounds: released, and on time | 1,474 of 1,500, or 98.3%, for both | |
+| On time outside the fault windows; of those that start in each | 100%; 100% | 99% |
+| Patients admitted | 99.84% | 99% |
+| A round, p50 and p99 | 18.5, 27.5 s | |
+| Survivors of 64: median, 1%, least | 62, 57, 40 | |
+| Overhead outside the windows, p50 and p99 | 1.36, **3.97 s** | 1.5 s |
+| Transactions outside the windows, p99 | **996 ms** | 250 ms |
+| Transactions of the whole run, p50 and p99 | 223, 5,471 ms | |
+| Longest gap in releases; in transactions | 5.9 s; 3.3 s | |
+| Longest orphan reservation | 35 s | 60 s |
+
+**All 26 lost rounds have one cause**, 13 at each site's fault. They had started 10 to 17 s before it on one of that site's aggregators, and were waiting for the upload deadline. The lease expired 5 s after the fault,
+when the slots were 15 to 22 s old. The new aggregator then made no retry, or in two cases opened one too late. It retried 35 younger rounds in time. No criterion counts the 26, because they start before a window and end in it.
+The reboot lost no round.
+
+**Three more rounds were released without a third of their clients**, with 41 to 43 joins. Each was a study's first round on a new aggregator, 18 or 19 s after a fault, and the study had been idle at the fault.
+That is about one site's hospitals. We did not find the cause.
+
+| Seconds | State | The leader sends, MB/s | Transactions' p99 in each 10 s, ms |
+| --- | --- | --- | --- |
+| 0 to 50 | First rounds. All groups change their leader at 15, within the site. | Up to 227 | 511 to 1,961 |
+| 50 to 80 | Steady | 120 | 201 to 260 |
+| 80 to 160 | Node 2 leads 1.4 s after the loss. The lost voters are recorded as absent at 111. After the reboot the groups have leaders by 130, and refuse about 870 calls. | | In a window |
+| 160 to 200 | Site 0's shards catch up by 173, and its decision groups install snapshots at 185 to 190. The leaders return at 199. | 265 to 305 | 292 to 1,091 |
+| 200 to 230 | Site 0's archive location is filled, until 227. | 241 to 287 | 737 to 1,128 |
+| 270 to 300 | After the partition. An archive location still lags. | 197 to 252 | 213 to 397 |
+
+The slow intervals are mostly those in which the leader sends twice its steady traffic, and these machines' network costs CPU time. We did not separate snapshots from the archive's copies. One follower had 19% steal time, and the other ledger machines 2 to 5%.

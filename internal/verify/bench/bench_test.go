@@ -69,6 +69,11 @@ func testSafeHistory(t *testing.T, topology localcluster.Topology) {
 		if expectedCount := len(slices.Collect(population.PlanTransactions(definition))); len(record.Transactions) != expectedCount {
 			t.Errorf("the history has %d transactions, expected %d", len(record.Transactions), expectedCount)
 		}
+		for _, transaction := range record.Transactions {
+			if transaction.Decision.IsDecided() && (transaction.LoggedTime == 0 || transaction.UndecidedTime > transaction.DecisionTime) {
+				t.Errorf("the transaction is %+v, expected the audit log to have its decision from DecisionTime on", transaction)
+			}
+		}
 		if counts := record.Usage.LedgerCounts; counts.LogEntryCount == 0 || counts.SyncCount == 0 || counts.PeerMessageCount == 0 {
 			t.Errorf("LedgerCounts is %+v, expected positive counts", counts)
 		}

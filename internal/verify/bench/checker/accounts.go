@@ -1,9 +1,6 @@
 package checker
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/pomona-consortium/pomona/internal/verify/bench/history"
@@ -16,9 +13,6 @@ type accounts struct {
 	// The columns are indexed by position modulo blockLength. heldUnits adds the reservations in effect.
 	classes               *[blockLength]uint8
 	spentUnits, heldUnits *[blockLength]uint64
-	// unreadUnitsByPosition adds the costs of the transactions whose commit was sent, and whose outcome was never read.
-	// A patient's spend is between spentUnits and spentUnits plus that sum.
-	unreadUnitsByPosition map[uint32]uint64
 
 	positions, hotPositions *roaring.Bitmap
 	holds                   map[*history.Attempt]*attemptHold
@@ -41,7 +35,6 @@ func newAccounts(block *checker, replay *replay) *accounts {
 		holds:          map[*history.Attempt]*attemptHold{},
 		positionBuffer: make([]uint32, blockLength),
 	}
-	accounts.unreadUnitsByPosition = map[uint32]uint64{}
 	accounts.positions.AddRange(uint64(block.scope.BeginPosition), uint64(block.scope.EndPosition))
 	for position := block.scope.BeginPosition; position < block.scope.EndPosition; position++ {
 		patientIndex := int(block.history.Directory.PatientIndexes[position])
@@ -144,9 +137,7 @@ func (accounts *accounts) checkRead(read history.BudgetRead) {
 }
 
 func (accounts *accounts) checkFinalBalances(reads []history.BudgetRead) {
-	inexact := accounts.selectPatients(accounts.possiblyCharged)
-	inexact.AddMany(slices.Collect(maps.Keys(accounts.unreadUnitsByPosition)))
-	uncheckedCount := int(inexact.GetCardinality())
+	uncheckedCount := int(accounts.positions.AndCardinality(accounts.possiblyCharged))
 	accounts.addCoverage(RuleExactBalance,
 		Coverage{int(accounts.positions.GetCardinality()) - uncheckedCount, uncheckedCount})
 	for position := accounts.scope.BeginPosition; position < accounts.scope.EndPosition; position++ {
@@ -158,27 +149,19 @@ func (accounts *accounts) checkFinalBalances(reads []history.BudgetRead) {
 		case remainingUnits > capacityUnits-spentUnits:
 			accounts.addPatientViolation(CheckAllowance, position, "%d units remain at the end, expected %d: a charge was lost",
 				remainingUnits, capacityUnits-spentUnits)
-		case remainingUnits < capacityUnits-spentUnits && accounts.exceedsPossibleSpend(position, capacityUnits-remainingUnits):
+		case remainingUnits < capacityUnits-spentUnits && !accounts.possiblyCharged.Contains(position):
 			accounts.addPatientViolation(CheckReservation, position,
 				"%d units remain at the end, expected %d: a charge or hold has no cause", remainingUnits, capacityUnits-spentUnits)
 		}
 	}
 	// A shard that once showed more than was ever charged has since undone a commit.
 	for _, read := range reads {
-		if accounts.exceedsPossibleSpend(read.Position, read.CommittedUnits) {
+		spentUnits := accounts.getSpentUnits(read.Position)
+		if read.CommittedUnits > spentUnits && !accounts.possiblyCharged.Contains(read.Position) {
 			accounts.addPatientViolation(
 				CheckCharge, read.Position, "the read at %v shows %d units committed, but prior spend plus all charges is %d",
-				read.BeginTime, read.CommittedUnits, accounts.getMaxSpentUnits(read.Position),
+				read.BeginTime, read.CommittedUnits, spentUnits,
 			)
 		}
 	}
-}
-
-func (accounts *accounts) getMaxSpentUnits(position uint32) uint64 {
-	return accounts.getSpentUnits(position) + accounts.unreadUnitsByPosition[position]
-}
-
-// exceedsPossibleSpend reports whether units is more than the patient spent under any value of the unread evidence.
-func (accounts *accounts) exceedsPossibleSpend(position uint32, units uint64) bool {
-	return units > accounts.getMaxSpentUnits(position) && !accounts.possiblyCharged.Contains(position)
 }

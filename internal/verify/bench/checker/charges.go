@@ -16,6 +16,8 @@ const (
 	maxOvercharge = 1.01
 	// maxOrphanTime bounds how long a reservation may outlive its owner.
 	maxOrphanTime = 60 * time.Second
+	// maxPollGap is the longest time between the requests of two consecutive successful polls.
+	maxPollGap = history.ReadTimeout + history.DecisionPollInterval
 )
 
 // findCostOutside returns a class with an allowance whose cost in rho is not within the bounds.
@@ -37,10 +39,13 @@ func isSameCharge(a, b history.Outcome) bool {
 // measureOrphanTime judges a reservation that must end within maxOrphanTime of startTime. The limit starts again when a
 // group recovers that was down before it had passed.
 //
-// The reservation ended after undecidedTime and before decisionTime, either of which may be zero. If the limit is between
-// the two, the case is unchecked. orphanTime is then, as for a violation, the time that the replies prove.
-func (checker *checker) measureOrphanTime(startTime, undecidedTime, decisionTime time.Duration) (orphanTime time.Duration, isViolation bool) {
-	endTime := cmp.Or(decisionTime, math.MaxInt64)
+// The reservation ended after undecidedTime, and before decisionTime and loggedTime, any of which may be zero. It passes only if it
+// was seen to end within the limit. Otherwise it is a violation, or unchecked if the polls had failed since before the limit.
+// orphanTime is then the time that the replies prove.
+func (checker *checker) measureOrphanTime(
+	startTime, undecidedTime, decisionTime, loggedTime time.Duration,
+) (orphanTime time.Duration, isViolation bool) {
+	endTime := min(cmp.Or(decisionTime, math.MaxInt64), cmp.Or(loggedTime, math.MaxInt64))
 	for previousTime := time.Duration(math.MinInt64); previousTime != startTime; {
 		previousTime = startTime
 		for index, fault := range checker.history.Faults {
@@ -49,8 +54,8 @@ func (checker *checker) measureOrphanTime(startTime, undecidedTime, decisionTime
 			}
 		}
 	}
-	orphanTime, isViolation = undecidedTime-startTime, undecidedTime > startTime+maxOrphanTime
-	isInTime := !isViolation && endTime <= startTime+maxOrphanTime
+	isInTime := max(undecidedTime, endTime) <= startTime+maxOrphanTime
+	orphanTime, isViolation = undecidedTime-startTime, !isInTime && undecidedTime+maxPollGap > startTime+maxOrphanTime
 	if isInTime {
 		orphanTime = endTime - startTime
 	}
@@ -66,12 +71,7 @@ func (checker *checker) checkTransactions() {
 	for index := range checker.history.Transactions {
 		transaction := &checker.history.Transactions[index]
 		decision := transaction.Decision
-		// If the owner had no reply, a delayed or replayed request may have opened the transaction after FinishTime.
-		startTime := cmp.Or(transaction.ReserveTime, max(transaction.FinishTime, transaction.OpenTime))
-		if orphanTime, isViolation := checker.measureOrphanTime(startTime, transaction.UndecidedTime, transaction.DecisionTime); isViolation {
-			checker.addViolation(CheckReservation, "transaction %d was undecided %v after its reservation, expected at most %v",
-				index, orphanTime, maxOrphanTime)
-		}
+		checker.checkTransactionEnd(index, transaction)
 		if transaction.DecisionTime == 0 {
 			continue
 		}
@@ -94,6 +94,21 @@ func (checker *checker) checkTransactions() {
 		if class, rho, found := checker.findCostOutside(decision, cost, maxOvercharge*cost); found {
 			checker.addViolation(CheckCharge, "transaction %d charged class %d rho %v, expected %v", index, class, rho, cost)
 		}
+	}
+}
+
+func (checker *checker) checkTransactionEnd(index int, transaction *history.Transaction) {
+	if transaction.DecisionTime == 0 {
+		checker.addViolation(CheckReservation, "transaction %d never ended: no read returned its decision, also after the run", index)
+	} else if !transaction.Decision.IsDecided() && cmp.Or(transaction.ReserveTime, transaction.UndecidedTime, transaction.LoggedTime) == 0 {
+		return // The ledger never opened it.
+	}
+	// If the owner had no reply, a delayed or replayed request may have opened the transaction after FinishTime.
+	startTime := cmp.Or(transaction.ReserveTime, max(transaction.FinishTime, transaction.OpenTime))
+	orphanTime, isViolation := checker.measureOrphanTime(startTime, transaction.UndecidedTime, transaction.DecisionTime, transaction.LoggedTime)
+	if isViolation {
+		checker.addViolation(CheckReservation, "transaction %d was undecided %v after its reservation, expected its end within %v",
+			index, orphanTime, maxOrphanTime)
 	}
 }
 
@@ -138,9 +153,9 @@ func (checker modelChecker) checkReservationEnd(attempt *history.Attempt) {
 			stopTime = fault.Onset
 		}
 	}
-	orphanTime, isViolation := checker.measureOrphanTime(stopTime, attempt.UndecidedTime, attempt.DecisionTime)
+	orphanTime, isViolation := checker.measureOrphanTime(stopTime, attempt.UndecidedTime, attempt.DecisionTime, attempt.LoggedTime)
 	if isViolation {
-		checker.addAttemptViolation(CheckReservation, attempt.ID, "the reservation was undecided %v after its owner stopped, expected at most %v",
+		checker.addAttemptViolation(CheckReservation, attempt.ID, "the reservation was undecided %v after its owner stopped, expected its end within %v",
 			orphanTime, maxOrphanTime)
 	}
 }

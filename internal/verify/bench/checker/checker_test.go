@@ -78,11 +78,8 @@ func TestCorrectHistoriesHaveNoViolation(t *testing.T) {
 			f.read.RemainingUnits += f.transaction.Decision.CostUnits[1]
 			f.read.CommittedUnits -= f.transaction.Decision.CostUnits[1]
 		},
-		"commit whose outcome is unread": fixture.eraseOutcome,
-		"lost commit whose outcome is unread": func(f fixture) {
-			f.Transactions = append(f.Transactions, *f.transaction)
-			f.transaction = &f.Transactions[len(f.Transactions)-1]
-			f.eraseOutcome()
+		"commit whose outcome only the audit log has": func(f fixture) {
+			f.transaction.LoggedTime, f.transaction.DecisionTime = f.transaction.DecisionTime, f.Final.Time
 		},
 		"reservation that ends at the limit": func(f fixture) { f.addExpiredAttempt(96 * time.Second) },
 		"reservation that outlasts its group's outage": func(f fixture) {
@@ -157,16 +154,11 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 			f.transaction.Replay = &history.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_RESERVED}
 		}},
 		{checker.CheckCharge, "prior spend plus all charges", func(f fixture) { f.Reads[2].CommittedUnits++ }},
-		// An unread outcome excuses one charge of its own cost, and only if the commit was sent.
-		{checker.CheckCharge, "prior spend plus all charges", func(f fixture) {
-			f.Reads[2].CommittedUnits += f.transaction.Decision.CostUnits[1]
-			f.eraseOutcome()
-		}},
-		{checker.CheckReservation, "has no cause", func(f fixture) {
-			f.Final.RemainingUnits[f.transaction.Admitted[0]] -= f.transaction.Decision.CostUnits[1]
-			f.eraseOutcome()
-		}},
-		{checker.CheckReservation, "has no cause", func(f fixture) { f.eraseOutcome(); f.transaction.IsCommitSent = false }},
+		// An unread outcome excuses no charge.
+		{checker.CheckCharge, "prior spend plus all charges", fixture.eraseOutcome},
+		{checker.CheckReservation, "has no cause", fixture.eraseOutcome},
+		{checker.CheckReservation, "transaction 1 never ended", fixture.eraseOutcome},
+		{checker.CheckReservation, "transaction 1 never ended", func(f fixture) { f.eraseOutcome(); f.transaction.IsCommitSent = false }},
 
 		{checker.CheckReservation, "remain at the end", func(f fixture) { f.Final.HoldCount = 1 }},
 		{checker.CheckReservation, "has no cause", func(f fixture) { f.Final.RemainingUnits[f.attempt.Unused.Minimum()]-- }},
@@ -181,6 +173,9 @@ func TestEachCheckFailsOnModifiedHistory(t *testing.T) {
 		{checker.CheckReservation, "the reservation was undecided 1m1s after", func(f fixture) {
 			attempt := f.addExpiredAttempt(97 * time.Second)
 			f.model.IsFinalStateUnread, attempt.DecisionTime, attempt.Decision = true, 0, history.Outcome{}
+		}},
+		{checker.CheckReservation, "the reservation was undecided 59.8s after", func(f fixture) {
+			f.addExpiredAttempt(96300 * time.Millisecond).UndecidedTime = 95800 * time.Millisecond
 		}},
 		{checker.CheckReservation, "the final state is", func(f fixture) { f.addExpiredAttempt(0).Final.State = pomonav1.OutcomeState_OUTCOME_STATE_RESERVED }},
 		{checker.CheckReservation, "the reservation was undecided 1m1s after", func(f fixture) { f.addExpiredAttempt(97 * time.Second) }},
@@ -233,22 +228,35 @@ func TestReservationEndIsJudgedByItsEvidence(t *testing.T) {
 		violationCount, uncheckedCount int
 		orphanTime                     time.Duration
 	}
+	expired := history.Outcome{State: pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED}
 	for name, testCase := range map[string]struct {
 		transaction history.Transaction
 		// outages has the onset and end of each outage of a decision group.
 		outages  [][2]time.Duration
 		expected verdict
 	}{
-		"decided at the limit":      {history.Transaction{DecisionTime: 160 * second}, nil, verdict{0, 0, 60 * second}},
-		"undecided at the limit":    {history.Transaction{UndecidedTime: 160 * second, DecisionTime: 161 * second}, nil, verdict{0, 1, 60 * second}},
+		"decided at the limit":      {history.Transaction{DecisionTime: 160 * second, Decision: expired}, nil, verdict{0, 0, 60 * second}},
+		"undecided at the limit":    {history.Transaction{UndecidedTime: 160 * second, DecisionTime: 161 * second}, nil, verdict{1, 0, 60 * second}},
 		"undecided after the limit": {history.Transaction{UndecidedTime: 160*second + 1, DecisionTime: 700 * second}, nil, verdict{1, 0, 60*second + 1}},
 		"first polled after 623 s":  {history.Transaction{UndecidedTime: 120 * second, DecisionTime: 723 * second}, nil, verdict{0, 1, 20 * second}},
-		"never seen to end":         {history.Transaction{UndecidedTime: 120 * second}, nil, verdict{0, 1, 20 * second}},
+		"never seen to end":         {history.Transaction{UndecidedTime: 120 * second}, nil, verdict{1, 1, 20 * second}},
+		"never opened":              {history.Transaction{DecisionTime: 723 * second}, nil, verdict{0, 0, 300 * time.Millisecond}}, // The orphan time is the fixture's.
+		"next polled after the limit": {
+			history.Transaction{UndecidedTime: 158 * second, DecisionTime: 723 * second}, nil, verdict{1, 0, 58 * second},
+		},
+		"logged in time, and polled after 623 s": {
+			history.Transaction{UndecidedTime: 130 * second, LoggedTime: 131 * second, DecisionTime: 723 * second}, nil, verdict{0, 0, 31 * second},
+		},
+		"logged in time, and undecided afterwards": {
+			history.Transaction{UndecidedTime: 170 * second, LoggedTime: 131 * second, DecisionTime: 171 * second}, nil, verdict{1, 0, 70 * second},
+		},
 		"opened by a late replay": {
 			history.Transaction{OpenTime: 150 * second, UndecidedTime: 179 * second, DecisionTime: 180 * second}, nil, verdict{0, 0, 30 * second},
 		},
 		"reserved before the stated opening": {
-			history.Transaction{ReserveTime: 99 * second, OpenTime: 150 * second, UndecidedTime: 160 * second}, nil, verdict{1, 0, 61 * second},
+			history.Transaction{ReserveTime: 99 * second, OpenTime: 150 * second, UndecidedTime: 160 * second, DecisionTime: 161 * second, Decision: expired},
+			nil,
+			verdict{1, 0, 61 * second},
 		},
 		"two outages before the limit": {
 			history.Transaction{UndecidedTime: 299 * second, DecisionTime: 300 * second},

@@ -14,11 +14,11 @@ const (
 	RuleRoundCharge
 	// RuleDuplicateUpload needs an answer to the repeated upload before the attempt's last upload (checks 3 and 7).
 	RuleDuplicateUpload
-	// RuleReservationEnd needs a decided outcome within the 60 s limit, or an undecided one after it (check 4).
+	// RuleReservationEnd needs a decided outcome within the 60 s limit, or an undecided one at about that time or later (check 4).
 	RuleReservationEnd
 	// RuleFinalBalance needs the balance at the end (checks 1 and 4).
 	RuleFinalBalance
-	// RuleExactBalance needs the survivors of all of the patient's rounds, and the outcome of each commit (checks 1, 3 and 4).
+	// RuleExactBalance needs the survivors of all of the patient's rounds (checks 1, 3 and 4).
 	RuleExactBalance
 	// RuleBudgetRead needs a successful read (check 5).
 	RuleBudgetRead

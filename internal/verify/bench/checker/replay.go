@@ -137,10 +137,6 @@ func (checker *checker) listTransactionEvents(transactions []history.Transaction
 			}
 			if transaction.Decision.IsCharged() {
 				accounts.chargePatients(transaction.Admitted, transaction.Decision, 0)
-			} else if transaction.IsChargeUnread() {
-				for _, position := range transaction.Admitted {
-					accounts.unreadUnitsByPosition[position] += costUnits
-				}
 			}
 		}})
 	}

@@ -34,22 +34,28 @@ func (generator *Generator) CollectHistory(ctx context.Context) (*history.Histor
 	return record, nil
 }
 
-// ReadFinalOutcomes reads every study's attempts and versions again. A failed read is one of the
-// history's Failures.
+// ReadFinalOutcomes reads every study's attempts and versions again, and every decision in the audit log. A failed
+// read is one of the history's Failures.
 func (generator *Generator) ReadFinalOutcomes(ctx context.Context) {
+	if err := generator.readFinalStates(ctx); err != nil {
+		generator.addFailure("read the final outcomes: %v", err)
+	}
+	if err := generator.readLoggedDecisions(ctx); err != nil {
+		generator.addFailure("read the decisions in the audit log: %v", err)
+	}
+}
+
+func (generator *Generator) readFinalStates(ctx context.Context) error {
 	settleDeadline := time.Now().Add(settleTimeout)
 	ctx, cancel := context.WithDeadline(ctx, settleDeadline.Add(settleTimeout))
 	defer cancel()
-	err := generator.visitStudies(ctx, parallelRequestCount, func(study *study, ctx context.Context) error {
+	return generator.visitStudies(ctx, parallelRequestCount, func(study *study, ctx context.Context) error {
 		err := study.readFinalState(ctx, settleDeadline)
 		study.mutex.Lock()
 		defer study.mutex.Unlock()
 		study.record.IsFinalStateUnread = err != nil
 		return err
 	})
-	if err != nil {
-		generator.addFailure("read the final outcomes: %v", err)
-	}
 }
 
 // VerifyAuditLog adds to the history's Failures if the audit log is unreadable or invalid.

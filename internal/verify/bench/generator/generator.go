@@ -152,6 +152,8 @@ type Generator struct {
 	failedReadTimes []time.Duration
 	errorCounts     map[string]int
 	failures        []string
+	// headSamples is keyed by decision group.
+	headSamples map[uint32][]headSample
 }
 
 // New creates every client, without making a connection.
@@ -408,7 +410,10 @@ func (generator *Generator) getDrainDeadline() time.Duration {
 func (generator *Generator) RunWorkload(ctx context.Context) error {
 	workCtx, cancelWork := generator.setDeadline(ctx, generator.getDrainDeadline())
 	defer cancelWork()
-	var rounds, others sync.WaitGroup
+	var rounds, others, headPolls sync.WaitGroup
+	pollCtx, stopHeadPolls := context.WithCancel(ctx)
+	defer headPolls.Wait()
+	defer stopHeadPolls()
 	for _, study := range generator.studies {
 		rounds.Go(func() { study.runRounds(workCtx) })
 	}
@@ -420,6 +425,7 @@ func (generator *Generator) RunWorkload(ctx context.Context) error {
 	}
 	if generator.Share.hasReaders() {
 		others.Go(func() { generator.readBudgets(workCtx, stopReads) })
+		headPolls.Go(func() { generator.pollAuditHeads(pollCtx, 0) })
 	}
 	go generator.logProgress(workCtx)
 	for _, meter := range generator.relayMeters {

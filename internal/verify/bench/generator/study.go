@@ -14,7 +14,7 @@ import (
 
 const (
 	versionPollInterval = 100 * time.Millisecond
-	attemptPollInterval = 500 * time.Millisecond
+	attemptPollInterval = history.DecisionPollInterval
 	// downloadPollFraction is the part of a period between two polls of a share that has no readers.
 	downloadPollFraction = 0.25
 	// preparationFraction is the part of a period before a round in which its patient lists are built.

@@ -23,6 +23,7 @@ const (
 	// transactionTimeout is the ledger's maximum, which is the hardest case for ending an abandoned one.
 	transactionTimeout     = 30 * time.Second
 	transactionReplayDelay = 5 * time.Second
+	transactionKeyPrefix   = "transaction-"
 	// maxParallelPollCount bounds the polls of one decision group. They are no part of the workload,
 	// and an outage of that group leaves tens of thousands of transactions to poll.
 	maxParallelPollCount = 32
@@ -70,7 +71,8 @@ func (generator *Generator) runTransactions(ctx context.Context) {
 		if generator.sleepUntil(ctx, plan.ScheduledTime) != nil {
 			return
 		}
-		started := &transaction{generator: generator, key: fmt.Sprintf("%stransaction-%d", generator.NamePrefix, index)}
+		started := &transaction{generator: generator, key: fmt.Sprint(generator.NamePrefix, transactionKeyPrefix, index)}
+		started.Number = index
 		started.owner = generator.transactionOwners[index%len(generator.transactionOwners)]
 		started.pollSemaphore = pollSemaphoresByGroup[studyspec.GetDecisionGroup(started.key, len(pollSemaphoresByGroup))]
 		index++
@@ -111,8 +113,8 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 		return
 	}
 	transaction.waitForDecision(ctx)
-	// Without this outcome, the checker has only bounds on its patients' spend. The other polls have ended by now.
-	if transaction.IsChargeUnread() && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	// The audit log has every decision, but only this shows that a transaction is still undecided, or was never opened.
+	if transaction.DecisionTime == 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		finalCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
 		defer cancel()
 		transaction.waitForDecision(finalCtx)

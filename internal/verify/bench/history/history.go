@@ -27,6 +27,8 @@ const (
 const (
 	// ReadTimeout bounds one poll or read, so that a faulty group delays no later one for long.
 	ReadTimeout = 2 * time.Second
+	// DecisionPollInterval separates the polls that find when reservations end.
+	DecisionPollInterval = 500 * time.Millisecond
 	// TransactionRetryTime is how long after its arrival a transaction's requests are retried.
 	TransactionRetryTime = 10 * time.Second
 )
@@ -130,8 +132,9 @@ type Attempt struct {
 	// DecisionTime is when Decision, the first decided outcome, was read.
 	DecisionTime time.Duration
 	Decision     Outcome
-	// UndecidedTime is when the last request was sent whose reply showed the attempt as undecided.
-	UndecidedTime time.Duration
+	// UndecidedTime is when the last request was sent whose reply showed the attempt as undecided, or the audit log
+	// as too short to have its decision. LoggedTime is when the first reply arrived that showed the log as long enough.
+	UndecidedTime, LoggedTime time.Duration
 	// Final is the outcome at the end of the run.
 	Final Outcome
 	// StageDurations is the aggregator's statement, in the order of StageNames. It is nil without a release.
@@ -263,6 +266,8 @@ type Reveal struct {
 
 // Transaction is one direct transaction.
 type Transaction struct {
+	// Number ends the transaction's key.
+	Number        int
 	ScheduledTime time.Duration
 	// Named and Admitted hold positions. Admitted is valid if ReserveTime is set.
 	Named, Admitted []uint32
@@ -277,9 +282,8 @@ type Transaction struct {
 	// unspecified if the ledger stated that the transaction does not exist.
 	DecisionTime time.Duration
 	Decision     Outcome
-	// UndecidedTime is when the last request was sent whose reply showed the transaction as undecided. OpenTime is
-	// what that reply stated, by the ledger's clock.
-	UndecidedTime, OpenTime time.Duration
+	// UndecidedTime and LoggedTime are as in Attempt. OpenTime is by the ledger's clock.
+	UndecidedTime, LoggedTime, OpenTime time.Duration
 	// Replay is the outcome that the last replayed request returned from DecisionTime on, or nil.
 	Replay *Outcome
 }

@@ -41,11 +41,6 @@ func (transaction *Transaction) IsDecidedForOwner() bool {
 	return transaction.DecisionTime != 0 && transaction.DecisionTime <= transaction.FinishTime
 }
 
-// IsChargeUnread reports whether the transaction may be charged, although no outcome says so.
-func (transaction *Transaction) IsChargeUnread() bool {
-	return transaction.IsCommitSent && transaction.DecisionTime == 0
-}
-
 // GetTimeRange returns the earliest and latest of one time field of the clients, or zeros if no
 // client has it set.
 func (attempt *Attempt) GetTimeRange(getTime func(*Client) time.Duration) (earliest, latest time.Duration) {

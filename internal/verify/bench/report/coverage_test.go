@@ -70,10 +70,6 @@ func TestMissingEvidenceIsUncheckedAndNoViolation(t *testing.T) {
 		"final outcomes": {func(_ *history.History, model *history.Model) {
 			model.IsFinalStateUnread, model.Versions, model.Attempts[1].Final = true, model.Versions[:3], history.Outcome{}
 		}, []string{"final_outcome"}, false},
-		"the outcome of one commit": {func(record *history.History, _ *history.Model) {
-			transaction := &record.Transactions[1]
-			transaction.DecisionTime, transaction.Decision = 0, history.Outcome{}
-		}, []string{"exact_balance", "reservation_end"}, false},
 		"the end of one reservation": {func(record *history.History, _ *history.Model) {
 			record.Transactions = append(record.Transactions,
 				history.Transaction{IsAbandoned: true, UndecidedTime: 30 * time.Second, DecisionTime: 61 * time.Second})

@@ -129,8 +129,7 @@ func TestSealedHistorySurvivesKillsDamageAndRestores(t *testing.T) {
 	intact := testutil.Must(os.ReadFile(segments[0]))
 	testutil.RequireNoError(t, os.WriteFile(segments[0], intact[1:], 0o600))
 	testutil.RequireNoError(t, os.Remove(segments[1]))
-	// A scrub pauses for 10 times its duration, which is several seconds on a starved machine.
-	testutil.WaitWithTimeout(t, 5*time.Minute, "both copies are repaired, and status names one", func() bool {
+	testutil.WaitUntil(t, "both copies are repaired, and status names one", func() bool {
 		repaired, _ := os.ReadFile(segments[0])
 		_, err := os.Stat(segments[1])
 		return err == nil && len(repaired) == len(intact) && slices.ContainsFunc(cluster.getRecoveredReport().Warnings, func(warning string) bool {

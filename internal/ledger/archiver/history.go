@@ -21,13 +21,8 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 )
 
-const (
-	// A scrub reads scrubBytesPerSecond from each location, and then pauses for scrubPauseFactor times its duration.
-	scrubBytesPerSecond = 8 << 20
-	scrubPauseFactor    = 10
-	// maxQueuedDamageCount bounds the objects that queries have found damaged, and that await a repair. A scrub finds the rest.
-	maxQueuedDamageCount = 16
-)
+// maxQueuedDamageCount bounds the objects that queries have found damaged, and that await a repair. A scrub finds the rest.
+const maxQueuedDamageCount = 16
 
 // historyTask is one of a leader's loops.
 type historyTask int
@@ -167,14 +162,10 @@ func (archiver *Archiver) leadHistory(ctx context.Context, id sharding.GroupID) 
 		}
 	})
 	running.Go(func() {
-		for pause := interval; sleep(ctx, pause, nil); {
-			startTime := time.Now()
-			recordResult(taskScrub, archiver.repairHistory(ctx, id, nil, history.Check{
-				ReadsAll: true, ReportDamage: archiver.recordDamage,
-				AfterRead: func(sizeBytes int) { sleep(ctx, time.Duration(sizeBytes)*time.Second/scrubBytesPerSecond, nil) },
-			}))
-			pause = max(interval, scrubPauseFactor*time.Since(startTime))
-		}
+		repeatScrub(ctx, interval, func(afterRead func(int)) {
+			check := history.Check{ReadsAll: true, ReportDamage: archiver.recordDamage, AfterRead: afterRead}
+			recordResult(taskScrub, archiver.repairHistory(ctx, id, nil, check))
+		})
 	})
 	sealer := archiver.newSealer(id)
 	for pause := archive.FlushInterval; sleep(ctx, pause, nil); {

@@ -55,15 +55,9 @@ func ExpectFailure(t testing.TB, hasFailed bool, format string, arguments ...any
 // WaitUntil polls isMet, and ends the test if it is still false after waitTimeout.
 func WaitUntil(t testing.TB, condition string, isMet func() bool) {
 	t.Helper()
-	WaitWithTimeout(t, waitTimeout, condition, isMet)
-}
-
-// WaitWithTimeout is [WaitUntil] for a condition whose delay is a large multiple of some work's duration.
-func WaitWithTimeout(t testing.TB, timeout time.Duration, condition string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(timeout); !isMet(); time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(waitTimeout); !isMet(); time.Sleep(pollInterval) {
 		if time.Now().After(deadline) {
-			t.Fatalf("timed out after %v waiting until %s", timeout, condition)
+			t.Fatalf("timed out after %v waiting until %s", waitTimeout, condition)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -90,11 +91,40 @@ func (session testSession) readResponse() (header map[string]any, payload []byte
 func (session testSession) sendRequest(sent request, expectedMessage string) (map[string]any, []byte) {
 	session.t.Helper()
 	testutil.RequireNoError(session.t, writeFrame(session, sent, sent.payload))
+	return session.checkResponse(sent.Operation, expectedMessage)
+}
+
+func (session testSession) checkResponse(operation, expectedMessage string) (map[string]any, []byte) {
+	session.t.Helper()
 	header, payload := session.readResponse()
 	if message, _ := header["message"].(string); (message == "") != (expectedMessage == "") || !strings.Contains(message, expectedMessage) {
-		session.t.Fatalf("%s: response is %v, expected the message %q", sent.Operation, header, expectedMessage)
+		session.t.Fatalf("%s: response is %v, expected the message %q", operation, header, expectedMessage)
 	}
 	return header, payload
+}
+
+// requestBatch sends many requests in one write. The training time, which runs on the wall clock, then has to cover only the
+// daemon's work, and not two wake-ups of a thread for each request.
+type requestBatch struct {
+	session                      testSession
+	frames                       bytes.Buffer
+	operations, expectedMessages []string
+}
+
+func (batch *requestBatch) addRequest(sent request, expectedMessage string) {
+	testutil.RequireNoError(batch.session.t, writeFrame(&batch.frames, sent, sent.payload))
+	batch.operations, batch.expectedMessages = append(batch.operations, sent.Operation), append(batch.expectedMessages, expectedMessage)
+}
+
+// sendRequests checks each response as sendRequest does.
+func (batch *requestBatch) sendRequests() {
+	batch.session.t.Helper()
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	writing.Go(func() { _, _ = batch.frames.WriteTo(batch.session) }) // After a failure, a response is missing.
+	for index, operation := range batch.operations {
+		batch.session.checkResponse(operation, batch.expectedMessages[index])
+	}
 }
 
 // requestRound sends "next" on each session without waiting, because joining closes only once all have asked.
@@ -124,10 +154,13 @@ func (session testSession) waitForCoins() (patients []client.PatientIndex, coins
 // addClippedSum reports patients with a sum whose only nonzero coordinate is the first.
 func (session testSession) addClippedSum(patients []client.PatientIndex, value float64, expectedMessage string) map[string]any {
 	session.t.Helper()
-	sum := append([]float64{value}, make([]float64, parameterCount-1)...)
-	payload := appendValues(appendValues(nil, patients), sum)
-	header, _ := session.sendRequest(request{Operation: "add_clipped_sum", PatientCount: len(patients), payload: payload}, expectedMessage)
+	header, _ := session.sendRequest(newClippedSumRequest(patients, value), expectedMessage)
 	return header
+}
+
+func newClippedSumRequest(patients []client.PatientIndex, value float64) request {
+	sum := append([]float64{value}, make([]float64, parameterCount-1)...)
+	return request{Operation: "add_clipped_sum", PatientCount: len(patients), payload: appendValues(appendValues(nil, patients), sum)}
 }
 
 func (session testSession) expectEnd(expected string) {
@@ -274,27 +307,24 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 		testTimeout,
 		2*testTimeout,
 	)
-	// All sessions' training times run at once, while this goroutine sends one request for each patient of each session.
-	settings := request{ProtocolVersion: protocolVersion, TrainingSeconds: 2 * trainingSeconds * float64(len(cluster.agents))}
-	var sessions []testSession
-	for _, agent := range cluster.agents {
-		sessions = append(sessions, agent.startSessionWith(t, "train", settings, ""))
-	}
+	sessions := cluster.startSessions(t, "train")
 	gradient := make([]float32, parameterCount)
 	gradient[0] = 1000
 	requestRound(sessions)
 	for _, session := range sessions {
+		batch := requestBatch{session: session}
 		add := request{Operation: "add_gradient", payload: appendValues(nil, gradient)}
 		for position, patient := range session.waitForPatients() {
 			add.Patient = patient
-			if session.sendRequest(add, ""); position == 0 {
-				session.sendRequest(add, "already added")
+			if batch.addRequest(add, ""); position == 0 {
+				batch.addRequest(add, "already added")
 			}
 		}
-		session.sendRequest(request{Operation: "add_evaluation"}, "is_evaluation false")
-		session.addClippedSum([]client.PatientIndex{add.Patient}, 0, "already added")
-		session.sendRequest(request{Operation: "add_clipped_sum", PatientCount: 2, payload: make([]byte, 4)}, "patient_count is 2, expected 0 to 1")
-		session.sendRequest(request{Operation: "finish"}, "")
+		batch.addRequest(request{Operation: "add_evaluation"}, "is_evaluation false")
+		batch.addRequest(newClippedSumRequest([]client.PatientIndex{add.Patient}, 0), "already added")
+		batch.addRequest(request{Operation: "add_clipped_sum", PatientCount: 2, payload: make([]byte, 4)}, "patient_count is 2, expected 0 to 1")
+		batch.addRequest(request{Operation: "finish"}, "")
+		batch.sendRequests()
 	}
 	requestRound(sessions)
 	for number, session := range sessions {

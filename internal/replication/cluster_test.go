@@ -60,7 +60,7 @@ type testCluster struct {
 
 type testNode struct {
 	id         uint64
-	server     *httptest.Server
+	endpoint   testEndpoint
 	host       atomic.Pointer[replication.Host]
 	fileSystem *vfs.MemFS
 	// isSpare is true until a node that is not an initial voter first starts.
@@ -82,23 +82,43 @@ type testNode struct {
 func newCluster(t testing.TB, nodeCount int, limits replication.Limits) *testCluster {
 	cluster := &testCluster{openMachine: testmachine.Open, t: t, limits: limits, nodes: map[uint64]*testNode{}}
 	for nodeID := uint64(1); nodeID <= uint64(nodeCount); nodeID++ {
-		node := &testNode{id: nodeID, fileSystem: vfs.NewCrashableMem()}
-		node.server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		cluster.addNode(nodeID, serveLoopback)
+	}
+	return cluster
+}
+
+// testEndpoint is where a node accepts its peers' connections.
+type testEndpoint struct {
+	address     string
+	dialNode    func(context.Context) (net.Conn, error)
+	closeServer func()
+}
+
+func serveLoopback(config *http.Server) testEndpoint {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = config
+	server.StartTLS()
+	address, dialer := server.Listener.Addr().String(), tls.Dialer{Config: server.Client().Transport.(*http.Transport).TLSClientConfig}
+	return testEndpoint{address, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) }, server.Close}
+}
+
+func (cluster *testCluster) addNode(nodeID uint64, startServer func(*http.Server) testEndpoint) {
+	node := &testNode{id: nodeID, fileSystem: vfs.NewCrashableMem()}
+	node.endpoint = startServer(&http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if host := node.host.Load(); host != nil {
 				host.ServeHTTP(writer, request)
 			} else {
 				http.Error(writer, "node is down", http.StatusServiceUnavailable)
 			}
-		}))
-		node.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-		node.server.StartTLS()
-		cluster.nodes[nodeID] = node
-		t.Cleanup(func() {
-			cluster.stop(nodeID)
-			node.server.Close()
-		})
-	}
-	return cluster
+		}),
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	})
+	cluster.nodes[nodeID] = node
+	cluster.t.Cleanup(func() {
+		cluster.stop(nodeID)
+		node.endpoint.closeServer()
+	})
 }
 
 // startCluster runs testGroup on nodes 1 to voterCount, with one spare node.
@@ -185,7 +205,7 @@ func (cluster *testCluster) getConfig(nodeID uint64) replication.Config {
 		},
 		ResolveAddress: func(peerID uint64) (string, bool) {
 			if peer := cluster.nodes[peerID]; peer != nil {
-				return peer.server.Listener.Addr().String(), true
+				return peer.endpoint.address, true
 			}
 			return "", false
 		},
@@ -194,8 +214,7 @@ func (cluster *testCluster) getConfig(nodeID uint64) replication.Config {
 			if node.isIsolated.Load() || peer.isIsolated.Load() {
 				return nil, errors.New("network is partitioned")
 			}
-			dialer := tls.Dialer{Config: peer.server.Client().Transport.(*http.Transport).TLSClientConfig}
-			connection, err := dialer.DialContext(ctx, "tcp", address)
+			connection, err := peer.endpoint.dialNode(ctx)
 			if err != nil {
 				return nil, err
 			}

@@ -2,7 +2,6 @@ package replication_test
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,57 +112,43 @@ func TestPendingCommandsAreBounded(t *testing.T) {
 func TestConcurrentCommandsShareEntries(t *testing.T) {
 	t.Parallel()
 	const commandCount = 500
-	cluster := startCluster(t, 3, replication.Limits{})
-	for _, node := range cluster.nodes {
-		node.syncDelay.Store(int64(50 * time.Millisecond))
-	}
-	// A starved leader can be replaced, which fails its pending commands.
-	cluster.waitUntil("one leader has received every command", func() bool {
+	runOnFakeClock(t, 3, replication.Limits{}, func(t *testing.T, cluster *testCluster) {
 		leaderID := cluster.waitForLeader()
-		leader, first := cluster.getHost(leaderID), cluster.getStatus(leaderID)
-		if !first.IsLeader {
-			return false
+		firstIndex := cluster.getStatus(leaderID).LastIndex
+		for _, node := range cluster.nodes {
+			node.sendDelay.Store(int64(50 * time.Millisecond))
 		}
-		// Goroutines would arrive as the scheduler runs them, which may be one in each commit.
-		results := make(chan error, commandCount)
+		var writers sync.WaitGroup
 		for index := range commandCount {
-			leader.StartProposal(testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)), time.Time{},
-				func(_ []byte, err error) { results <- err })
+			writers.Go(func() {
+				if _, err := cluster.getHost(leaderID).Propose(
+					t.Context(), testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)),
+				); err != nil {
+					t.Error(err)
+				}
+			})
+			// Each command arrives in its own pass of the loop, which is the worst case for sharing.
+			synctest.Wait()
 		}
-		var err error
-		for range commandCount {
-			err = cmp.Or(err, <-results)
-		}
-		if err != nil {
-			if status := cluster.getStatus(leaderID); status.Leadership == first.Leadership {
-				t.Fatalf("a proposal returned %v, although node %d still leads in term %d", err, leaderID, first.Term)
-			}
-			return false
-		}
-		if entryCount := cluster.getStatus(leaderID).LastIndex - first.LastIndex; entryCount > commandCount/5 {
+		writers.Wait()
+		if entryCount := cluster.getStatus(leaderID).LastIndex - firstIndex; entryCount > commandCount/5 {
 			t.Errorf("%d commands took %d entries", commandCount, entryCount)
 		}
-		return true
+		cluster.checkKeys(commandCount)
 	})
-	cluster.checkKeys(commandCount)
 }
 
 func TestLargeValuesReachEmptyReplica(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, replication.Limits{CheckpointBytes: 1 << 20})
-	for index := range 3 {
-		// On a starved machine, a retry after callLeader's short timeout would only queue another copy behind the first.
-		cluster.callLeader(func(_ context.Context, leader *replication.Host) error {
-			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-			defer cancel()
-			_, err := leader.Propose(ctx, testGroup, []byte(strconv.Itoa(index)+"="+strings.Repeat(strconv.Itoa(index), 2<<20)))
-			return err
-		})
-	}
-	cluster.crash(3)
-	cluster.nodes[3].fileSystem = vfs.NewCrashableMem()
-	cluster.start(3)
-	cluster.waitForConvergence(1, 2, 3)
+	runOnFakeClock(t, 3, replication.Limits{CheckpointBytes: 1 << 20}, func(_ *testing.T, cluster *testCluster) {
+		for index := range 3 {
+			cluster.propose(strconv.Itoa(index) + "=" + strings.Repeat(strconv.Itoa(index), 2<<20))
+		}
+		cluster.crash(3)
+		cluster.nodes[3].fileSystem = vfs.NewCrashableMem()
+		cluster.start(3)
+		cluster.waitForConvergence(1, 2, 3)
+	})
 }
 
 func TestBlockedGroupDoesNotDelayOthersAndLeadersSpread(t *testing.T) {

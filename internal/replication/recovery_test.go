@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -120,26 +119,19 @@ func TestFollowerWithLostLogWaitsWhileLeaderIsDown(t *testing.T) {
 
 func TestBarrierLetsRecoveryFinishWithoutDeadPeer(t *testing.T) {
 	t.Parallel()
-	for _, version := range []uint32{clusterversion.Third, clusterversion.Current} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			t.Parallel()
-			cluster := newCluster(t, 6, smallLimits)
-			cluster.getClusterVersion = func() uint32 { return version }
-			cluster.startVoters(5)
-			cluster.writeKeys(0, 40)
-			cluster.crash(4, 5)
-			cluster.nodes[4].fileSystem = vfs.NewCrashableMem()
-			cluster.start(4)
-			cluster.waitForConvergence(1, 2, 3, 4)
-			// Only version 3 records no absence. On a slow machine, that of node 5 can end the recovery before the barrier does.
-			if counters := cluster.getStatus(4).Counters; counters.BarrierRecoveries != 1 && version == clusterversion.Third {
-				t.Errorf("counters are %+v, expected a barrier recovery", counters)
-			}
-			cluster.crash(1)
-			cluster.writeKeys(40, 45)
-			cluster.checkKeys(45)
-		})
-	}
+	runOnFakeClock(t, 5, smallLimits, func(t *testing.T, cluster *testCluster) {
+		cluster.writeKeys(0, 40)
+		cluster.crash(4, 5)
+		cluster.nodes[4].fileSystem = vfs.NewCrashableMem()
+		cluster.start(4)
+		cluster.waitForConvergence(1, 2, 3, 4)
+		if counters := cluster.getStatus(4).Counters; counters.BarrierRecoveries != 1 {
+			t.Errorf("counters are %+v, expected a barrier recovery", counters)
+		}
+		cluster.crash(1)
+		cluster.writeKeys(40, 45)
+		cluster.checkKeys(45)
+	})
 }
 
 func TestExcusedPeerLetsGroupRestartWithoutIt(t *testing.T) {

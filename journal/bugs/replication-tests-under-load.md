@@ -12,3 +12,20 @@
 | `TestEveryReplicaKeepsTheEntriesAfterTheArchiveMarkWithinABound` | Not reproduced, in 145 runs with pauses | None |
 
 No fault of the product showed. The last two depend on the clock only through their timeouts of 10 s for a call and 60 s for a wait.
+
+## The first three run on a fake clock
+
+Each change above had let a defect through, so they have their assertions of version 4 again, and run in a `testing/synctest` bubble over pipes. Starvation then causes no timeout and no election.
+
+| Seeded defect | The loosened test | Now |
+| --- | --- | --- |
+| A leader hands over once when 100 commands are queued | Passed, by its retry | Fails |
+| One entry for each command | Failed | Fails |
+| A command of 2 MB waits 12 s | Passed | Fails |
+| No barrier from version 4 on | Failed, by its timeout | Fails. The counter is asserted at the current version. |
+
+Two things do not work in a bubble. A delayed sync holds the log's mutex, and a goroutine that waits for a mutex stops the clock, so the test of sharing delays messages instead.
+And Pebble's writer of row blocks keeps channels in a global pool, which other tests would take out of the bubble, so each of these tests runs in its own process.
+
+`TestDaemon` had likewise been given 12 s of training time instead of 1.5, for 400 requests in lockstep, and passed with 5 ms more for each request. It has 1.5 s again, and fails for that. It sends each session's requests in one write,
+which removes the wake-ups between them. The training time still runs on the wall clock, because the test needs a real cluster.

@@ -18,6 +18,6 @@ the log's length is linearizable. The generator polls each length every 500 ms, 
 **Cost.** Two small queries a second for each decision group, and a second pass over the audit log after the run.
 
 **Evidence.** One run each, with a decision group killed for 15 s under 600 transactions a second, and each poll of a transaction delayed by 1.5 s to force the queue. The earlier checker left 683 reservations' ends
-unchecked, so its run was invalid. This one checked all, and passed with a longest reservation of 30.9 s. A ledger that was built to expire transactions 35 s late gets violations that state 64.7 to 65.2 s.
+unchecked, so its run was invalid. This one checked all, and passed with a longest reservation of 30.9 s. A ledger that was built to expire transactions 35 s late gets violations that state 64.7 to 65.4 s.
 
 **Tests.** `TestAuditLogSuppliesUnpolledDecisionsAndTheirTimes`, `TestReservationEndIsJudgedByItsEvidence`, `TestEachCheckFailsOnModifiedHistory`, and `TestRunRecordsSafeHistory` on a real ledger.

@@ -2,6 +2,7 @@ package generator
 
 import (
 	"context"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -49,6 +50,8 @@ func makeTransactionOutcome(key string, state pomonav1.OutcomeState) *pomonav1.O
 func TestAuditLogSuppliesUnpolledDecisionsAndTheirTimes(t *testing.T) {
 	const committed, expired = pomonav1.OutcomeState_OUTCOME_STATE_COMMITTED, pomonav1.OutcomeState_OUTCOME_STATE_EXPIRED
 	const millisecond = time.Millisecond
+	// The race detector can crash if several threads run expired timers of one bubble (compare go.dev/issue/78156).
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		study := newStubStudy(stubLedger{})
 		generator, subject := study.generator, &pomonav1.Outcome_Attempt{Attempt: firstAttemptID}

@@ -17,6 +17,9 @@ func (runner *studyRunner) failAttempt(ctx context.Context, attempt *attempt, ca
 		runner.aggregator.stalls.recordTrusteeFailure(runner.name, time.Now())
 	} else if attempt.lacksClients {
 		runner.aggregator.stalls.recordClientFailure(runner.name, time.Now())
+	} else if status, _ := runner.broadcaster.getStatus(); refused.reason == reasonInterrupted && status.isLeaseConfirmed &&
+		apierror.IsRetryable(refused.cause) {
+		runner.aggregator.stalls.recordLedgerFailure(runner.name, time.Now())
 	}
 	attempt.endAttempt(refused.reason)
 	attemptCounter.WithLabelValues(result).Inc()

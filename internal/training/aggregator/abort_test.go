@@ -2,6 +2,8 @@ package aggregator
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,4 +46,28 @@ func TestLostAbortIsRepeated(t *testing.T) {
 		t.Errorf("reason is %q, expected %q", outcome.Reason, reasonInterrupted)
 	}
 	study.waitForSpend("shared", 0)
+}
+
+func TestAggregatorWhoseCommitsTimeOutGivesItsStudyUp(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		cause            error
+		isLeaseConfirmed bool
+		expectedDelay    time.Duration
+	}{
+		"timeout":             {context.DeadlineExceeded, true, ledgerStallTimeout + time.Second},
+		"silent node":         {apierror.New(apierror.Unavailable, "no answer"), true, ledgerStallTimeout + time.Second},
+		"outage of the group": {context.DeadlineExceeded, false, maxStallTimeout},
+		"ended attempt":       {apierror.New(apierror.Stale, "the study is paused"), true, maxStallTimeout},
+	} {
+		delay := findStallDelay(t, func(t *testing.T, runner *studyRunner) {
+			id := &pomonav1.AttemptID{Study: "study", Round: 1, Attempt: 1}
+			runner.aggregator.stalls.recordClientCall("study", time.Now())
+			runner.broadcaster.setLeaseConfirmed(testCase.isLeaseConfirmed)
+			failed := &attempt{id: id, log: newStageLog(slog.New(slog.DiscardHandler), id, time.Now()), ended: make(chan struct{})}
+			runner.failAttempt(t.Context(), failed, fmt.Errorf("commit: %w", testCase.cause))
+		})
+		if delay != testCase.expectedDelay {
+			t.Errorf("%s: the study is reported after %v, expected %v", name, delay, testCase.expectedDelay)
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,16 +21,6 @@ func findStallDelay(t *testing.T, advanceSecond func(*testing.T, *studyRunner)) 
 		}
 	})
 	return delay
-}
-
-func TestAggregatorWhoseCommitsTimeOutGivesItsStudyUp(t *testing.T) {
-	delay := findStallDelay(t, func(t *testing.T, runner *studyRunner) {
-		id := &pomonav1.AttemptID{Study: "study", Round: 1, Attempt: 1}
-		runner.aggregator.stalls.recordClientCall("study", time.Now())
-		failed := &attempt{id: id, log: newStageLog(runner.logger, id, time.Now()), ended: make(chan struct{})}
-		runner.failAttempt(t.Context(), failed, refusal{reasonInterrupted, context.DeadlineExceeded})
-	})
-	testutil.ExpectFailure(t, delay == maxStallTimeout, "the study is not reported in %v of failed attempts", delay)
 }
 
 func TestAggregatorWithoutClientsGivesItsStudyUpWithinALease(t *testing.T) {

@@ -124,7 +124,7 @@ func (lease *lease) renewLease(ctx context.Context, mode pomonav1.LeaseMode) []*
 		lease.set.recordRenewal(lease.decisionGroup, response.GetLoad(), lease.isDeclined)
 		lease.retainRunners(response.GetStudies())
 		if lease.stalledStudies = lease.aggregator.stalls.listStalledStudies(response.GetStudies(), time.Now()); lease.stalledStudies != nil {
-			lease.logger.Info("studies without trustees or clients are offered to other aggregators", "studies", lease.stalledStudies)
+			lease.logger.Info("studies that cannot advance here are offered to other aggregators", "studies", lease.stalledStudies)
 		}
 	case ctx.Err() == nil && !lease.isFailing:
 		lease.isFailing = true

@@ -14,6 +14,9 @@ const (
 	// trusteeStallTimeout is how long a study's calls to the trustees may keep failing. It doubles, up to maxStallTimeout,
 	// each time that the study returns with the same charged round, which has then failed at the other aggregators too.
 	trusteeStallTimeout = 10 * time.Second
+	// ledgerStallTimeout is how long a study's reservations or commits may keep failing while the lease is renewed, as they do
+	// on a link that carries only small calls.
+	ledgerStallTimeout = 10 * time.Second
 	// clientStallTimeout exceeds the interval of a waiting client's calls. It doubles, up to maxStallTimeout, each time
 	// that a study stalls in the same round, because a study whose trainers have stopped looks the same.
 	clientStallTimeout = roundwire.AwaitTimeout + 10*time.Second
@@ -22,8 +25,8 @@ const (
 )
 
 // stallDetector finds the studies that this process may be unable to advance although it reaches the ledger: it gets no
-// quorum of trustees, or too few of the study's clients reach it. Their groups move them to another aggregator, if there
-// is one. It is safe for concurrent use.
+// quorum of trustees, its large calls to the ledger fail, or too few of the study's clients reach it. Their groups move them to
+// another aggregator, if there is one. It is safe for concurrent use.
 type stallDetector struct {
 	mutex         sync.Mutex // guards the fields below
 	stallsByStudy map[string]*studyStall
@@ -48,7 +51,7 @@ type studyStall struct {
 	idleStart                     time.Time
 	clientTimeout, trusteeTimeout time.Duration
 	// The spans are of the failures since the last report.
-	trusteeFailures, clientFailures failureSpan
+	trusteeFailures, ledgerFailures, clientFailures failureSpan
 }
 
 type failureSpan struct{ firstTime, lastTime time.Time }
@@ -82,6 +85,10 @@ func (detector *stallDetector) recordClientFailure(study string, now time.Time) 
 
 func (detector *stallDetector) recordTrusteeFailure(study string, now time.Time) {
 	detector.updateStall(study, func(stall *studyStall) { stall.trusteeFailures.addFailure(now) })
+}
+
+func (detector *stallDetector) recordLedgerFailure(study string, now time.Time) {
+	detector.updateStall(study, func(stall *studyStall) { stall.ledgerFailures.addFailure(now) })
 }
 
 func (detector *stallDetector) recordRelease(study string) {
@@ -139,11 +146,15 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 		if lacksTrustees && stall.trusteeTimeout == trusteeStallTimeout {
 			detector.deferralTimesByStudy[allStudies] = now
 		}
+		lacksLedger := stall.ledgerFailures.getDuration() >= ledgerStallTimeout
+		if lacksLedger {
+			detector.deferralTimesByStudy[study.GetName()] = now
+		}
 		if lacksClients {
 			detector.deferAfterClientStall(study.GetName(), stall, now)
 			stall.clientStallRound, stall.clientTimeout = stall.round, min(2*stall.clientTimeout, maxStallTimeout)
 		}
-		if lacksClients || lacksTrustees {
+		if lacksClients || lacksTrustees || lacksLedger {
 			names = append(names, study.GetName())
 			stall.restartTimeouts(now)
 		}
@@ -181,5 +192,5 @@ func (stall *studyStall) applyRenewal(study *pomonav1.Study, now time.Time) {
 }
 
 func (stall *studyStall) restartTimeouts(now time.Time) {
-	stall.idleStart, stall.trusteeFailures, stall.clientFailures = now, failureSpan{}, failureSpan{}
+	stall.idleStart, stall.trusteeFailures, stall.ledgerFailures, stall.clientFailures = now, failureSpan{}, failureSpan{}, failureSpan{}
 }

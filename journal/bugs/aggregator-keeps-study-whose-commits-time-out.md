@@ -1,0 +1,10 @@
+# An aggregator whose commits always timed out kept its study
+
+- **Found by:** a model tester.
+- **How it showed:** Every attempt ended as interrupted, and the study never moved, because the small renewals succeeded.
+- **Cause:** Only failures of trustees and of clients counted as a stall.
+- **Fix:** So do attempts that the ledger has not answered, if they span 10 s without a release. The aggregator then takes no study for balance for 10 minutes.
+  A failure counts only while the lease is confirmed, so an outage of the group moves nothing.
+- **Rejected:** Moving the study after one failure, which an election can cause.
+- **Cost:** If the ledger's own link is too slow for a study's sum, the study moves after every second attempt.
+- **Test:** `TestAggregatorWhoseCommitsTimeOutGivesItsStudyUp`.

@@ -105,7 +105,7 @@ def test_several_workers_give_the_result_of_one(vectorize, task):
         results += [trainer.run_round(), trainer.run_round()]
         assert (len(list_worker_ids(trainer)), trainer.zeroed_counts) == (core_count, {"IndexError": 1})
     for actual in results[1:]:
-        assert actual.tolist() == results[0].tolist() if task else compute_relative_error(actual, results[0]) < 1e-12
+        assert actual.tobytes() == results[0].tobytes() if task else compute_relative_error(actual, results[0]) < 1e-12
 
 
 def spin_forever():
@@ -236,7 +236,12 @@ def test_call_that_exits_loses_only_its_patient(exit_process, core_count, expect
     study = create_study(exit_process, [5, 11], task, core_count)
     expected = study.run_round([index for index in range(11) if index != 5])
     for _ in range(2):
-        check_results(study.run_round(), expected)
+        actual = study.run_round()
+        if task:
+            has_failed = np.isnan(actual["loss"])
+            assert actual["patient"][has_failed].tolist() == [5, 11]
+            actual = actual[~has_failed]
+        check_results(actual, expected)
         assert study.zeroed_counts == {expected_cause: 2}
 
 

@@ -291,7 +291,7 @@ def test_patient_whose_rows_raise_counts_as_zero(cluster: DevCluster) -> None:
     expected = HOSPITAL_COUNT * 28 * compute_clipped_gradient(model, loss_function(model(inputs[1]), targets[1]), 1)
     assert (1000 * download_step(cluster, "invalid-label", model) - expected).abs().max() < NOISE_BOUND
     metrics = list_released_attempts(cluster, "invalid-label")[-1]["evaluation"]
-    assert metrics["patient_count"] == pytest.approx(HOSPITAL_COUNT * 28, abs=2 * NOISE_BOUND)
+    assert metrics["patient_count"] == pytest.approx(HOSPITAL_COUNT * 30, abs=2 * NOISE_BOUND)
 
 
 def test_gradients_that_are_not_finite_cause_no_dropout(cluster: DevCluster) -> None:

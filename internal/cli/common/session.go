@@ -42,26 +42,18 @@ func (app *Application) OpenSession(ctx context.Context) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, ManifestFetchTimeout)
-	defer cancel()
-	// A rehearsal never confirms a manifest, so production's commands make no further call.
-	if role := loaded.Identity.GetPrincipal().Role; !updateManifest(ctx, loaded, ledger) && (role == identity.RoleOperator || role == identity.RoleAuditor) {
-		if status, _ := ledger.GetStatus(ctx, &pomonav1.GetStatusRequest{}); status.GetLedger().GetIsRehearsal() {
-			slog.Warn("this ledger is the rehearsal of a restore, and its answers are not production's")
-		}
-	}
+	updateManifest(ctx, loaded, ledger)
 	return &Session{ledger, loaded.Identity.GetPrincipal(), loaded.Identity.GetManifest(), clientConfig.LedgerAddresses}, nil
 }
 
 // updateManifest adopts the ledger's manifest, if the ledger answers within manifestFetchTimeout.
-func updateManifest(ctx context.Context, loaded *config.Config, ledger rotation.Ledger) (isConfirmed bool) {
+func updateManifest(ctx context.Context, loaded *config.Config, ledger rotation.Ledger) {
 	ctx, cancel := context.WithTimeout(ctx, ManifestFetchTimeout)
 	defer cancel()
 	err := rotation.NewFollower(loaded, nil).FetchManifest(ctx, ledger)
 	if err != nil && !errors.Is(err, rotation.ErrUnreachable) {
 		slog.Warn("cannot adopt the ledger's manifest", "error", err)
 	}
-	return err == nil
 }
 
 // RunWithSession adapts a command that calls the ledger to cobra's RunE.

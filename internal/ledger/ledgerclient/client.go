@@ -35,6 +35,8 @@ type Client struct {
 	hedgeCount  atomic.Int32
 	// isLedgerCompatible is set once a node has stated a cluster version that this release works with.
 	isLedgerCompatible atomic.Bool
+	// hasRehearsalWarning belongs to warnOfRehearsal.
+	hasRehearsalWarning atomic.Bool
 	// budgets maps a budgetKey to its *retryBudget.
 	budgets sync.Map
 	// downErrors maps a sharding.GroupID to the error that reported it down, until some node answers a call for it.

@@ -99,6 +99,7 @@ func (call *pendingCall) tryEachNode(ctx context.Context, isExhaustive bool, his
 		case result := <-results:
 			runningCount--
 			if !apierror.IsRetryable(result.err) {
+				client.warnOfRehearsal(result.responseHeader)
 				if recordIsolation(ctx, result.responseHeader) {
 					client.nodes.announcement.readHeader(result.responseHeader)
 					client.nodes.leaveNode(result.node)

@@ -21,6 +21,7 @@ func IsRehearsal(restoreID string) bool { return strings.HasSuffix(restoreID, Re
 // checkRehearsalCall allows only reads. So a rehearsal releases no round, and a withdrawal that reaches it by mistake
 // fails instead of being lost with it.
 func checkRehearsalCall(request *http.Request, responseHeader http.Header) error {
+	ledgerclient.MarkRehearsal(responseHeader)
 	if hasRole(request, identity.RoleOperator, identity.RoleAuditor) {
 		switch request.URL.Path {
 		case pomonav1connect.LedgerServiceGetManifestProcedure:

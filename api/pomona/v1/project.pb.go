@@ -706,7 +706,12 @@ func (x *UpdateProjectResponse) GetProject() *Project {
 }
 
 type ListProjectsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Returns about 16 MiB of projects at most, and next_after_name for the others.
+	// Without it, the call fails if all projects together exceed a message.
+	Paged bool `protobuf:"varint,1,opt,name=paged,proto3" json:"paged,omitempty"`
+	// Returns only the projects whose name is greater.
+	AfterName     string `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,14 +746,30 @@ func (*ListProjectsRequest) Descriptor() ([]byte, []int) {
 	return file_pomona_v1_project_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *ListProjectsRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
+func (x *ListProjectsRequest) GetAfterName() string {
+	if x != nil {
+		return x.AfterName
+	}
+	return ""
+}
+
 type ListProjectsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order of name. A personal project is listed from its first study on. A
 	// researcher gets only the projects that they own.
 	Projects []*Project `protobuf:"bytes,1,rep,name=projects,proto3" json:"projects,omitempty"`
 	// Those projects' grants that are not returned, in order of study.
-	Grants        []*Grant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
-	Pools         []*Pool  `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
+	Grants []*Grant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	Pools  []*Pool  `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
+	// The after_name of the next page, or empty for the last one.
+	NextAfterName string `protobuf:"bytes,4,opt,name=next_after_name,json=nextAfterName,proto3" json:"next_after_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +823,13 @@ func (x *ListProjectsResponse) GetPools() []*Pool {
 		return x.Pools
 	}
 	return nil
+}
+
+func (x *ListProjectsResponse) GetNextAfterName() string {
+	if x != nil {
+		return x.NextAfterName
+	}
+	return ""
 }
 
 type GetProjectRequest struct {
@@ -963,12 +991,16 @@ const file_pomona_v1_project_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\"E\n" +
 	"\x15UpdateProjectResponse\x12,\n" +
-	"\aproject\x18\x01 \x01(\v2\x12.pomona.v1.ProjectR\aproject\"\x15\n" +
-	"\x13ListProjectsRequest\"\x97\x01\n" +
+	"\aproject\x18\x01 \x01(\v2\x12.pomona.v1.ProjectR\aproject\"J\n" +
+	"\x13ListProjectsRequest\x12\x14\n" +
+	"\x05paged\x18\x01 \x01(\bR\x05paged\x12\x1d\n" +
+	"\n" +
+	"after_name\x18\x02 \x01(\tR\tafterName\"\xbf\x01\n" +
 	"\x14ListProjectsResponse\x12.\n" +
 	"\bprojects\x18\x01 \x03(\v2\x12.pomona.v1.ProjectR\bprojects\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.pomona.v1.GrantR\x06grants\x12%\n" +
-	"\x05pools\x18\x03 \x03(\v2\x0f.pomona.v1.PoolR\x05pools\"'\n" +
+	"\x05pools\x18\x03 \x03(\v2\x0f.pomona.v1.PoolR\x05pools\x12&\n" +
+	"\x0fnext_after_name\x18\x04 \x01(\tR\rnextAfterName\"'\n" +
 	"\x11GetProjectRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x93\x01\n" +
 	"\x12GetProjectResponse\x12,\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -184,9 +185,23 @@ func (client *Client) UpdateProject(ctx context.Context, request *pomonav1.Updat
 	return callLedger(ctx, client, stub.UpdateProject, request, smallCall)
 }
 
-// ListProjects calls LedgerService.ListProjects.
+// ListProjects calls LedgerService.ListProjects, and joins all pages unless request is paged.
 func (client *Client) ListProjects(ctx context.Context, request *pomonav1.ListProjectsRequest) (*pomonav1.ListProjectsResponse, error) {
-	return callLedger(ctx, client, stub.ListProjects, request, largeCall)
+	if request.GetPaged() {
+		return callLedger(ctx, client, stub.ListProjects, request, largeCall)
+	}
+	joined := &pomonav1.ListProjectsResponse{}
+	for afterName := request.GetAfterName(); ; {
+		page, err := client.ListProjects(ctx, &pomonav1.ListProjectsRequest{Paged: true, AfterName: afterName})
+		if err != nil {
+			return nil, err
+		}
+		joined.Projects, joined.Grants, joined.Pools = append(joined.Projects, page.Projects...), append(joined.Grants, page.Grants...), page.Pools
+		if afterName = page.NextAfterName; afterName == "" {
+			slices.SortStableFunc(joined.Grants, func(a, b *pomonav1.Grant) int { return cmp.Compare(a.Study, b.Study) })
+			return joined, nil
+		}
+	}
 }
 
 // GetProject calls LedgerService.GetProject.

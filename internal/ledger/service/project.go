@@ -114,20 +114,29 @@ func isHiddenProject(ctx context.Context, project *pomonav1.Project) bool {
 }
 
 // ListProjects implements LedgerService.
-func (service *Service) ListProjects(ctx context.Context, _ *pomonav1.ListProjectsRequest) (*pomonav1.ListProjectsResponse, error) {
-	listing := &statev1.ListProjects{TimeUnixMs: time.Now().UnixMilli()}
-	result, err := service.queryProjects(ctx, &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListProjects{ListProjects: listing}})
-	if err != nil {
-		return nil, err
-	}
-	response, isVisible := &pomonav1.ListProjectsResponse{Pools: result.Pools}, map[string]bool{}
-	for _, project := range result.Projects {
-		if isVisible[project.Name] = !isHiddenProject(ctx, project); isVisible[project.Name] {
-			response.Projects = append(response.Projects, project)
+func (service *Service) ListProjects(ctx context.Context, request *pomonav1.ListProjectsRequest) (*pomonav1.ListProjectsResponse, error) {
+	listing := &statev1.ListProjects{TimeUnixMs: time.Now().UnixMilli(), Paged: request.Paged, AfterName: request.AfterName}
+	for {
+		result, err := service.queryProjects(ctx, &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListProjects{ListProjects: listing}})
+		if err != nil {
+			return nil, err
 		}
+		response, isVisible := &pomonav1.ListProjectsResponse{Pools: result.Pools}, map[string]bool{}
+		for _, project := range result.Projects {
+			if isVisible[project.Name] = project.Name > request.AfterName && !isHiddenProject(ctx, project); isVisible[project.Name] {
+				response.Projects = append(response.Projects, project)
+			}
+		}
+		// The name of a hidden project must not become a cursor.
+		if listing.AfterName = result.NextAfterName; listing.AfterName != "" {
+			if len(response.Projects) == 0 {
+				continue
+			}
+			response.NextAfterName = response.Projects[len(response.Projects)-1].Name
+		}
+		response.Grants = slices.DeleteFunc(result.Grants, func(grant *pomonav1.Grant) bool { return !isVisible[grant.Project] })
+		return response, nil
 	}
-	response.Grants = slices.DeleteFunc(result.Grants, func(grant *pomonav1.Grant) bool { return !isVisible[grant.Project] })
-	return response, nil
 }
 
 // GetProject implements LedgerService.

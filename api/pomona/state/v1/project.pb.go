@@ -427,7 +427,10 @@ func (x *ReturnGrant) GetSpentUnits() []uint64 {
 type ListProjects struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the pools and the expected starts.
-	TimeUnixMs    int64 `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	TimeUnixMs int64 `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// As in ListProjectsRequest. A leader of version 4 ignores both.
+	Paged         bool   `protobuf:"varint,2,opt,name=paged,proto3" json:"paged,omitempty"`
+	AfterName     string `protobuf:"bytes,3,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +470,20 @@ func (x *ListProjects) GetTimeUnixMs() int64 {
 		return x.TimeUnixMs
 	}
 	return 0
+}
+
+func (x *ListProjects) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
+func (x *ListProjects) GetAfterName() string {
+	if x != nil {
+		return x.AfterName
+	}
+	return ""
 }
 
 // GetProject reads one project with its grants.
@@ -531,8 +548,8 @@ func (x *GetProject) GetTimeUnixMs() int64 {
 	return 0
 }
 
-// GetGrantWork is ListProjects with the policies, and the changes that follow
-// after_number. Its result waits for the archive.
+// GetGrantWork is ListProjects without owners, with the policies, and the changes
+// that follow after_number. Its result waits for the archive.
 type GetGrantWork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeUnixMs    int64                  `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
@@ -586,11 +603,13 @@ func (x *GetGrantWork) GetAfterNumber() uint64 {
 }
 
 type ProjectResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Projects      []*v1.Project          `protobuf:"bytes,1,rep,name=projects,proto3" json:"projects,omitempty"`
-	Grants        []*v1.Grant            `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
-	Pools         []*v1.Pool             `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
-	Changes       []*v1.ProjectChange    `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Projects []*v1.Project          `protobuf:"bytes,1,rep,name=projects,proto3" json:"projects,omitempty"`
+	Grants   []*v1.Grant            `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	Pools    []*v1.Pool             `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
+	Changes  []*v1.ProjectChange    `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// As in ListProjectsResponse.
+	NextAfterName string `protobuf:"bytes,5,opt,name=next_after_name,json=nextAfterName,proto3" json:"next_after_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +670,13 @@ func (x *ProjectResult) GetChanges() []*v1.ProjectChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *ProjectResult) GetNextAfterName() string {
+	if x != nil {
+		return x.NextAfterName
+	}
+	return ""
 }
 
 type ProjectRecord struct {
@@ -879,10 +905,13 @@ const file_pomona_state_v1_project_proto_rawDesc = "" +
 	"\vReturnGrant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vspent_units\x18\x02 \x03(\x04R\n" +
-	"spentUnits\"0\n" +
+	"spentUnits\"e\n" +
 	"\fListProjects\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
-	"timeUnixMs\"^\n" +
+	"timeUnixMs\x12\x14\n" +
+	"\x05paged\x18\x02 \x01(\bR\x05paged\x12\x1d\n" +
+	"\n" +
+	"after_name\x18\x03 \x01(\tR\tafterName\"^\n" +
 	"\n" +
 	"GetProject\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x14\n" +
@@ -892,12 +921,13 @@ const file_pomona_state_v1_project_proto_rawDesc = "" +
 	"\fGetGrantWork\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12!\n" +
-	"\fafter_number\x18\x02 \x01(\x04R\vafterNumber\"\xc4\x01\n" +
+	"\fafter_number\x18\x02 \x01(\x04R\vafterNumber\"\xec\x01\n" +
 	"\rProjectResult\x12.\n" +
 	"\bprojects\x18\x01 \x03(\v2\x12.pomona.v1.ProjectR\bprojects\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.pomona.v1.GrantR\x06grants\x12%\n" +
 	"\x05pools\x18\x03 \x03(\v2\x0f.pomona.v1.PoolR\x05pools\x122\n" +
-	"\achanges\x18\x04 \x03(\v2\x18.pomona.v1.ProjectChangeR\achanges\"{\n" +
+	"\achanges\x18\x04 \x03(\v2\x18.pomona.v1.ProjectChangeR\achanges\x12&\n" +
+	"\x0fnext_after_name\x18\x05 \x01(\tR\rnextAfterName\"{\n" +
 	"\rProjectRecord\x12,\n" +
 	"\aproject\x18\x01 \x01(\v2\x12.pomona.v1.ProjectR\aproject\x12<\n" +
 	"\bcreation\x18\x02 \x01(\v2 .pomona.state.v1.ProjectSettingsR\bcreation\"y\n" +

@@ -121,7 +121,7 @@ func (catalog *Catalog) Query(encodedQuery []byte) []byte {
 		})
 	}
 	if query.GetListProjects() != nil {
-		return statestore.Marshal(&statev1.CatalogResult{Project: catalog.listProjects(query.GetListProjects().TimeUnixMs)})
+		return statestore.Marshal(&statev1.CatalogResult{Project: catalog.listProjects(query.GetListProjects())})
 	}
 	if query.GetGetProject() != nil {
 		return statestore.Marshal(catalog.getProject(query.GetGetProject()))

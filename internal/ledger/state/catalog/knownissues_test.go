@@ -1,15 +1,9 @@
 package catalog
 
 import (
-	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
@@ -33,15 +27,4 @@ func TestCreationOfAPolicyIsAudited(t *testing.T) {
 	testutil.RequireNoError(t, apierror.FromDetail(decodeResult(t, catalog.Apply(encodeCreation("standard", 1e-6, 100))).Error))
 	changes := catalog.getGrantWork(&statev1.GetGrantWork{}).Changes
 	testutil.ExpectFailure(t, len(changes) == 0, "the audit log gets the changes %v, expected the creation", changes)
-}
-
-func TestListOfProjectsFitsAMessageAtTheLimits(t *testing.T) {
-	const maxMessageBytes, maxOwnerCount, maxNameLength = 64 << 20, 100, 63
-	catalog, owners := newPacedCatalog(t), slices.Repeat([]string{"researcher/" + strings.Repeat("a", maxNameLength)}, maxOwnerCount)
-	for number := range MaxProjectCount {
-		name := fmt.Sprint("project-", number)
-		catalog.projects.Set(name, &statev1.ProjectRecord{Project: &pomonav1.Project{Name: name, Owners: owners}})
-	}
-	sizeBytes := proto.Size(catalog.listProjects(0))
-	testutil.ExpectFailure(t, sizeBytes > maxMessageBytes, "the list has %d bytes, expected at most %d", sizeBytes, maxMessageBytes)
 }

@@ -102,7 +102,7 @@ func FuzzApplyProjectCommand(f *testing.F) {
 		catalog.requestAt(10, 2, 1)
 		catalog.applyProjectCommand(&command)
 		catalog.Flush()
-		if reopened := testutil.Must(Open(catalog.store)); !proto.Equal(reopened.listProjects(20), catalog.listProjects(20)) {
+		if reopened := testutil.Must(Open(catalog.store)); !proto.Equal(reopened.listProjects(&statev1.ListProjects{TimeUnixMs: 20}), catalog.listProjects(&statev1.ListProjects{TimeUnixMs: 20})) {
 			t.Errorf("after command {%v}, the stored projects differ from those in memory", &command)
 		}
 	})

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -35,6 +36,8 @@ const (
 
 	// MaxProjectCount bounds the projects that the operator creates.
 	MaxProjectCount = 10_000
+	// maxProjectPageBytes ends a page of ListProjects.
+	maxProjectPageBytes = 16 << 20
 	// maxListedChangeCount bounds the changes in one answer to GetGrantWork.
 	maxListedChangeCount = 256
 )
@@ -231,18 +234,31 @@ func makeChangeKey(number uint64) []byte {
 	return statestore.AppendIntegerKey([]byte{changePrefix}, number)
 }
 
-func (catalog *Catalog) listProjects(timeUnixMs int64) *statev1.ProjectResult {
+func (catalog *Catalog) listProjects(query *statev1.ListProjects) *statev1.ProjectResult {
+	result := catalog.describeOpenGrants(query.TimeUnixMs)
 	var projects []*pomonav1.Project
+	var pageBytes int
 	for _, record := range catalog.projects.SelectAll() {
-		projects = append(projects, record.Project)
+		if record.Project.Name <= query.AfterName {
+			continue
+		}
+		if query.Paged && pageBytes >= maxProjectPageBytes {
+			result.NextAfterName = projects[len(projects)-1].Name
+			break
+		}
+		// describeProjects adds two lists with a value for each policy.
+		projects, pageBytes = append(projects, record.Project), pageBytes+proto.Size(record.Project)+2*binary.MaxVarintLen64*len(catalog.record.Policies)
 	}
-	result := catalog.describeOpenGrants(timeUnixMs)
 	result.Projects = catalog.describeProjects(projects...)
 	return result
 }
 
 func (catalog *Catalog) getGrantWork(query *statev1.GetGrantWork) *statev1.ProjectResult {
-	result := catalog.listProjects(query.TimeUnixMs)
+	result := catalog.listProjects(&statev1.ListProjects{TimeUnixMs: query.TimeUnixMs})
+	// The reconciler needs no owners, who could fill a message.
+	for _, project := range result.Projects {
+		project.Owners = nil
+	}
 	catalog.store.Scan(append(makeChangeKey(query.AfterNumber), 0), []byte{changePrefix + 1}, func(key, encoded []byte) bool {
 		result.Changes = append(result.Changes, mustDecode(key, encoded, &pomonav1.ProjectChange{}))
 		return len(result.Changes) < maxListedChangeCount

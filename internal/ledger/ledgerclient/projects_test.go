@@ -1,0 +1,51 @@
+package ledgerclient
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
+)
+
+// pagingRehearsal is a rehearsal that answers ListProjects by after_name.
+type pagingRehearsal map[string]*pomonav1.ListProjectsResponse
+
+func (pages pagingRehearsal) RoundTrip(httpRequest *http.Request) (*http.Response, error) {
+	request, recorder := &pomonav1.ListProjectsRequest{}, httptest.NewRecorder()
+	if err := proto.Unmarshal(testutil.Must(io.ReadAll(httpRequest.Body)), request); err != nil {
+		return nil, err
+	}
+	MarkRehearsal(recorder.Header())
+	recorder.Header().Set("Content-Type", "application/proto")
+	_, err := recorder.Write(testutil.Must(proto.Marshal(pages[request.AfterName])))
+	return recorder.Result(), err
+}
+
+func (pages pagingRehearsal) newClient() *Client {
+	return &Client{httpClient: &http.Client{Transport: pages}, getLedgerID: getNoLedgerID, nodes: newNodeSelector([]string{"a"})}
+}
+
+func TestProjectListJoinsPages(t *testing.T) {
+	projects, grants := []*pomonav1.Project{{Name: "heart"}, {Name: "lung"}}, []*pomonav1.Grant{{Study: "asthma"}, {Study: "valve"}}
+	client := pagingRehearsal{
+		"":      {Projects: projects[:1], Grants: grants[1:], NextAfterName: "heart"},
+		"heart": {Projects: projects[1:], Grants: grants[:1]},
+	}.newClient()
+	expected := &pomonav1.ListProjectsResponse{Projects: projects, Grants: grants}
+	if actual := testutil.Must(client.ListProjects(t.Context(), &pomonav1.ListProjectsRequest{})); !proto.Equal(actual, expected) {
+		t.Errorf("the list is %v, expected %v", actual, expected)
+	}
+}
+
+func TestClientWarnsOfARehearsal(t *testing.T) {
+	client := pagingRehearsal{"": {}}.newClient()
+	testutil.Must(client.ListProjects(t.Context(), &pomonav1.ListProjectsRequest{}))
+	if !client.hasRehearsalWarning.Load() {
+		t.Error("the client has logged no warning, expected one for the header")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 )
 
 // selectCallKind returns the kind of a call whose size varies widely.
@@ -193,7 +194,10 @@ func (client *Client) ListProjects(ctx context.Context, request *pomonav1.ListPr
 	joined := &pomonav1.ListProjectsResponse{}
 	for afterName := request.GetAfterName(); ; {
 		page, err := client.ListProjects(ctx, &pomonav1.ListProjectsRequest{Paged: true, AfterName: afterName})
-		if err != nil {
+		if apierror.GetReason(err) == apierror.InvalidArgument {
+			// A node of version 4 refuses paged, and the operator's commands are upgraded before the nodes.
+			return callLedger(ctx, client, stub.ListProjects, request, largeCall)
+		} else if err != nil {
 			return nil, err
 		}
 		joined.Projects, joined.Grants, joined.Pools = append(joined.Projects, page.Projects...), append(joined.Grants, page.Grants...), page.Pools

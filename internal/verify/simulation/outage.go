@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -20,8 +21,8 @@ type outageState struct {
 	isSilent bool
 	// rebootProbability is the chance that a crash loses the boot records.
 	rebootProbability float64
-	// upgradeTime is when the cluster version rises from 3 to the current one.
-	upgradeTime time.Duration
+	// upgradeTime is when the cluster version rises from 3 to 4, and latestUpgradeTime when it can rise to the current one.
+	upgradeTime, latestUpgradeTime time.Duration
 }
 
 // bootStore implements [replica.BootStore].
@@ -58,6 +59,8 @@ func (simulation *Simulation) prepareOutages() {
 		outages.minSilence = drawElement(simulation, []time.Duration{unresponsiveLatency, time.Minute, time.Minute})
 		outages.rebootProbability = drawElement(simulation, []float64{0, 0.3})
 		outages.upgradeTime = drawElement(simulation, []time.Duration{0, 0, 0, simulation.config.FaultDuration / 2})
+		// The seed selects this without a draw, so that its faults are the same at every version.
+		outages.latestUpgradeTime = []time.Duration{0, math.MaxInt64, 0, simulation.config.FaultDuration * 3 / 4}[simulation.config.Seed%4]
 		bootProbability = drawElement(simulation, []float64{0, 0.6, 1})
 	}
 	for _, node := range simulation.nodes {
@@ -82,10 +85,14 @@ func (simulated *simulatedReplica) IsStopped(nodeID uint64) bool {
 }
 
 func (simulated *simulatedReplica) GetClusterVersion() uint32 {
-	if simulation := simulated.node.simulation; simulation.now < simulation.outages.upgradeTime {
+	switch simulation := simulated.node.simulation; {
+	case simulation.now < simulation.outages.upgradeTime:
 		return clusterversion.Third
+	case simulation.now < simulation.outages.latestUpgradeTime:
+		return clusterversion.Fourth
+	default:
+		return clusterversion.Current
 	}
-	return clusterversion.Current
 }
 
 // observeMessage records the replica's promises, and checks that a node of version 3 could decode message.

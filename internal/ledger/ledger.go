@@ -75,11 +75,11 @@ const handoverTimeout = time.Second
 // archiveFlushTimeout bounds the wait for the archive at a clean stop.
 const archiveFlushTimeout = 500 * time.Millisecond
 
-// absenceTimeout bounds a clean stop's wait for the record of a node that is already down, which takes about 0.7 s.
-const absenceTimeout = 2 * time.Second
+// AbsenceTimeout bounds a clean stop's wait for the record of a node that is already down, which takes about 0.7 s.
+const AbsenceTimeout = 2 * time.Second
 
-// announcementTimeout bounds the wait for the witnesses of a clean stop.
-const announcementTimeout = time.Second
+// AnnouncementTimeout bounds the wait for the witnesses of a clean stop.
+const AnnouncementTimeout = time.Second
 
 // The files that a node keeps in its data directory, beside the replicas.
 const (
@@ -262,7 +262,7 @@ func runNode(
 	defer context.AfterFunc(ctx, func() {
 		archives.Flush(archiveFlushTimeout)
 		host.ResignLeaderships(handoverTimeout)
-		host.WaitForAbsences(timing.extendStopTimeout(absenceTimeout))
+		host.WaitForAbsences(timing.extendStopTimeout(AbsenceTimeout))
 		stopServing()
 	})()
 	serveResult := make(chan error, 1)
@@ -289,7 +289,7 @@ func runNode(
 
 func announceStop(host *replication.Host, placements *placementcache.Cache, timing Timing) {
 	if placements.GetClusterVersion() >= clusterversion.Third {
-		host.AnnounceStop(timing.extendStopTimeout(announcementTimeout))
+		host.AnnounceStop(timing.extendStopTimeout(AnnouncementTimeout))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -69,7 +70,7 @@ func (listener *pipeListener) dialPipe(ctx context.Context) (net.Conn, error) {
 	case listener.connections <- addressedPipe{accepted, address}:
 		return addressedPipe{dialed, address}, nil
 	case <-listener.ctx.Done():
-		return nil, net.ErrClosed
+		return nil, syscall.ECONNREFUSED
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -29,3 +29,6 @@ And Pebble's writer of row blocks keeps channels in a global pool, which other t
 
 `TestDaemon` had likewise been given 12 s of training time instead of 1.5, for 400 requests in lockstep, and passed with 5 ms more for each request. It has 1.5 s again, and fails for that. It sends each session's requests in one write,
 which removes the wake-ups between them. The training time still runs on the wall clock, because the test needs a real cluster.
+
+The ledger's three tests of a clean stop add 30 s to its timeouts, and so no longer showed that the real ones suffice. `TestCleanStopEndsWithinTheLedgersTimeouts` shows that on the fake clock. It fails if either
+timeout is cut below what the protocol needs, and if the announcement takes 2 s longer.

@@ -68,7 +68,9 @@ func CreditBalances(balances []uint64, policyIDs []uint8, selected []byte, credi
 			if count = groupedCount; sumsByPolicy == nil {
 				sumsByPolicy = make([][1 << creditsPerPass]uint64, int(slices.Max(policyIDs))+1)
 			}
-			sumCreditSubsets(sumsByPolicy, batch)
+			for policyID := range sumsByPolicy {
+				sumSubsets(sumsByPolicy[policyID][:], batch, uint8(policyID))
+			}
 			addCreditSums(balances[:count], policyIDs, selected, batch, sumsByPolicy)
 		}
 		for offset := count / 8; offset < len(selected); offset += 8 {
@@ -83,14 +85,11 @@ func CreditBalances(balances []uint64, policyIDs []uint8, selected []byte, credi
 	}
 }
 
-// sumCreditSubsets sets sumsByPolicy[policyID][subset] to the total units of the credits whose positions are the bits of subset.
-func sumCreditSubsets(sumsByPolicy [][1 << creditsPerPass]uint64, credits []Credit) {
-	for policyID := range sumsByPolicy {
-		sums := &sumsByPolicy[policyID]
-		for position, credit := range credits {
-			for subset, sum := range sums[:1<<position] {
-				sums[1<<position+subset] = sum + credit.Units[policyID]
-			}
+// sumSubsets sets sums[subset] to the policy's total units of the credits whose positions are the bits of subset. sums[0] must be zero.
+func sumSubsets(sums []uint64, credits []Credit, policyID uint8) {
+	for position, credit := range credits {
+		for subset, sum := range sums[:1<<position] {
+			sums[1<<position+subset] = sum + credit.Units[policyID]
 		}
 	}
 }

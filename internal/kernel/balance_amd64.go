@@ -34,7 +34,7 @@ func creditBalancesSIMD(balances []uint64, policyIDs []uint8, selected []byte, c
 		return 0
 	}
 	count := min(len(balances), 8*len(selected)) / 64 * 64
-	creditBalancesAVX512(viewArrays[[64]uint64](balances[:count]), viewArrays[[64]uint8](policyIDs), selected, credits)
+	creditBalancesAVX512(viewArrays[[8][8]uint64](balances[:count]), viewArrays[[64]uint8](policyIDs), selected, credits)
 	archsimd.ClearAVXUpperBits()
 	return count
 }
@@ -57,45 +57,48 @@ func debitBalancesAVX512(balances [][8]uint64, policyIDs [][8]uint8, costs *Cost
 	}
 }
 
-// creditBalancesAVX512 keeps 64 balances in registers for all credits. It takes their policies in turn; patients who were
-// enrolled together have the same one.
+// transposedBytes moves the byte of balance 8i + j to byte i of 64-bit lane j.
+var transposedBytes = func() (sources [64]uint8) {
+	for index := range sources {
+		sources[index] = uint8(index%8*8 + index/8)
+	}
+	return sources
+}()
+
+// creditBalancesAVX512 is addCreditSums with a table of 16 sums for each half of a subset, which fits in two registers. It takes
+// the policies of 64 balances in turn; patients who were enrolled together have the same one.
 //
 //go:noinline
-func creditBalancesAVX512(groups [][64]uint64, policyIDs [][64]uint8, selected []byte, credits []Credit) {
+func creditBalancesAVX512(groups [][8][8]uint64, policyIDs [][64]uint8, selected []byte, credits []Credit) {
+	const halfCount = creditsPerPass / 2
+	transposition, halfShift := archsimd.LoadUint8x64(&transposedBytes), archsimd.BroadcastUint64x8(halfCount)
+	ones, zeros := archsimd.BroadcastUint8x64(1), archsimd.BroadcastUint8x64(0)
+	var sums [2][1 << halfCount]uint64
+	summedPolicyID := -1
 	for index := range groups {
-		balances := &groups[index]
-		sum0 := archsimd.LoadUint64x8Slice(balances[0:8])
-		sum1 := archsimd.LoadUint64x8Slice(balances[8:16])
-		sum2 := archsimd.LoadUint64x8Slice(balances[16:24])
-		sum3 := archsimd.LoadUint64x8Slice(balances[24:32])
-		sum4 := archsimd.LoadUint64x8Slice(balances[32:40])
-		sum5 := archsimd.LoadUint64x8Slice(balances[40:48])
-		sum6 := archsimd.LoadUint64x8Slice(balances[48:56])
-		sum7 := archsimd.LoadUint64x8Slice(balances[56:64])
+		subsets := zeros
+		for position := len(credits) - 1; position >= 0; position-- {
+			subsets = subsets.Add(subsets)
+			word := binary.LittleEndian.Uint64(credits[position].Bitmap[8*index : 8*index+8])
+			subsets = subsets.Add(ones).Merge(subsets, archsimd.Mask8x64FromBits(word))
+		}
 		for pendingBits := binary.LittleEndian.Uint64(selected[8*index:]); pendingBits != 0; {
 			policyID := policyIDs[index][bits.TrailingZeros64(pendingBits)]
 			policyBits := pendingBits & archsimd.LoadUint8x64(&policyIDs[index]).Equal(archsimd.BroadcastUint8x64(policyID)).ToBits()
-			pendingBits &^= policyBits
-			for _, credit := range credits {
-				word := policyBits & binary.LittleEndian.Uint64(credit.Bitmap[8*index:8*index+8])
-				units := archsimd.BroadcastUint64x8(credit.Units[policyID])
-				sum0 = sum0.Add(units).Merge(sum0, archsimd.Mask64x8FromBits(uint8(word)))
-				sum1 = sum1.Add(units).Merge(sum1, archsimd.Mask64x8FromBits(uint8(word>>8)))
-				sum2 = sum2.Add(units).Merge(sum2, archsimd.Mask64x8FromBits(uint8(word>>16)))
-				sum3 = sum3.Add(units).Merge(sum3, archsimd.Mask64x8FromBits(uint8(word>>24)))
-				sum4 = sum4.Add(units).Merge(sum4, archsimd.Mask64x8FromBits(uint8(word>>32)))
-				sum5 = sum5.Add(units).Merge(sum5, archsimd.Mask64x8FromBits(uint8(word>>40)))
-				sum6 = sum6.Add(units).Merge(sum6, archsimd.Mask64x8FromBits(uint8(word>>48)))
-				sum7 = sum7.Add(units).Merge(sum7, archsimd.Mask64x8FromBits(uint8(word>>56)))
+			if pendingBits &^= policyBits; int(policyID) != summedPolicyID {
+				summedPolicyID = int(policyID)
+				sumSubsets(sums[0][:], credits[:min(halfCount, len(credits))], policyID)
+				sumSubsets(sums[1][:], credits[min(halfCount, len(credits)):], policyID)
+			}
+			low0, low1 := archsimd.LoadUint64x8Slice(sums[0][:8]), archsimd.LoadUint64x8Slice(sums[0][8:])
+			high0, high1 := archsimd.LoadUint64x8Slice(sums[1][:8]), archsimd.LoadUint64x8Slice(sums[1][8:])
+			// A permutation reads the low four bits of each lane.
+			halves := subsets.Masked(archsimd.Mask8x64FromBits(policyBits)).Permute(transposition).AsUint64x8()
+			for row := range groups[index] {
+				balances, highHalves := &groups[index][row], halves.ShiftRight(halfShift)
+				archsimd.LoadUint64x8(balances).Add(low0.ConcatPermute(low1, halves)).Add(high0.ConcatPermute(high1, highHalves)).Store(balances)
+				halves = highHalves.ShiftRight(halfShift)
 			}
 		}
-		sum0.StoreSlice(balances[0:8])
-		sum1.StoreSlice(balances[8:16])
-		sum2.StoreSlice(balances[16:24])
-		sum3.StoreSlice(balances[24:32])
-		sum4.StoreSlice(balances[32:40])
-		sum5.StoreSlice(balances[40:48])
-		sum6.StoreSlice(balances[48:56])
-		sum7.StoreSlice(balances[56:64])
 	}
 }

@@ -1,9 +1,9 @@
 // Package kernel holds the loops that run once per coordinate: mask expansion,
 // vector addition, the Hadamard transform, conversions between integers and
 // floats, and the fast path of the noise sampler. It also holds the ledger's
-// passes over balances, and the fast path of the decoder of patient lists.
+// passes over balances, and the loops over bitmaps and lists of patients.
 //
-// Except for that one, each has a portable implementation, which defines its result. Built
+// Except for those named Prefix, each has a portable implementation, which defines its result. Built
 // for amd64 with GOEXPERIMENT=simd, a function first passes its arguments to a
 // vector implementation, if the CPU has one. That returns how many elements it
 // handled, and the portable loop continues from there. The results have the same

@@ -32,3 +32,28 @@ func AppendSetBits(positions []uint16, bitmap []byte, bitCount int) []uint16 {
 	}
 	return positions[:end]
 }
+
+// CountBits returns the number of set bits in the whole 64-bit words of bitmap.
+func CountBits(bitmap []byte) int {
+	bitCount, byteCount := countBitsSIMD(bitmap)
+	for bitmap = bitmap[byteCount:]; len(bitmap) >= 32; bitmap = bitmap[32:] {
+		bitCount += bits.OnesCount64(binary.LittleEndian.Uint64(bitmap)) + bits.OnesCount64(binary.LittleEndian.Uint64(bitmap[8:]))
+		bitCount += bits.OnesCount64(binary.LittleEndian.Uint64(bitmap[16:])) + bits.OnesCount64(binary.LittleEndian.Uint64(bitmap[24:]))
+	}
+	for ; len(bitmap) >= 8; bitmap = bitmap[8:] {
+		bitCount += bits.OnesCount64(binary.LittleEndian.Uint64(bitmap))
+	}
+	return bitCount
+}
+
+// SubtractBits sets difference to the bits of first that are not in second, and returns their number. All three have the same
+// number of 64-bit words, and may be the same slice.
+func SubtractBits(difference, first, second []byte) int {
+	bitCount, start := subtractBitsSIMD(difference, first, second)
+	for ; start < len(difference); start += 8 {
+		word := binary.LittleEndian.Uint64(first[start:start+8]) &^ binary.LittleEndian.Uint64(second[start:start+8])
+		binary.LittleEndian.PutUint64(difference[start:start+8], word)
+		bitCount += bits.OnesCount64(word)
+	}
+	return bitCount
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"simd/archsimd"
+	"unsafe"
 )
 
 // listSetBitsSIMD handles the whole bitmap or none of it.
@@ -92,13 +93,64 @@ var bitNumbers = func() (numbers [64]uint8) {
 //go:noinline
 func listSetBitsAVX512(positions []uint16, words [][8]byte) {
 	candidates, first, step, end := archsimd.LoadUint8x64(&bitNumbers), archsimd.BroadcastUint16x32(0), archsimd.BroadcastUint16x32(64), 0
-	for index := range words {
-		word := binary.LittleEndian.Uint64(words[index][:])
-		setBits, count := candidates.Compress(archsimd.Mask8x64FromBits(word)), bits.OnesCount64(word)
-		setBits.GetLo().ExtendToUint16().Add(first).Store((*[32]uint16)(positions[end : end+32]))
-		if count > 32 {
-			setBits.GetHi().ExtendToUint16().Add(first).Store((*[32]uint16)(positions[end+32 : end+64]))
+	lineStep := archsimd.BroadcastUint16x32(8 * 64)
+	for ; len(words) > 0; words = words[min(8, len(words)):] {
+		// The patients whom a debit denies were often enrolled together, so most of their bitmap is empty.
+		if len(words) >= 8 && archsimd.LoadUint8x64((*[64]byte)(unsafe.Pointer(&words[0]))).NotEqual(archsimd.Uint8x64{}).ToBits() == 0 {
+			first = first.Add(lineStep)
+			continue
 		}
-		first, end = first.Add(step), end+count
+		for index := range min(8, len(words)) {
+			word := binary.LittleEndian.Uint64(words[index][:])
+			setBits, count := candidates.Compress(archsimd.Mask8x64FromBits(word)), bits.OnesCount64(word)
+			setBits.GetLo().ExtendToUint16().Add(first).Store((*[32]uint16)(positions[end : end+32]))
+			if count > 32 {
+				setBits.GetHi().ExtendToUint16().Add(first).Store((*[32]uint16)(positions[end+32 : end+64]))
+			}
+			first, end = first.Add(step), end+count
+		}
 	}
+}
+
+func countBitsSIMD(bitmap []byte) (bitCount, byteCount int) {
+	if activeSet == portable {
+		return 0, 0
+	}
+	rows := viewArrays[[32]byte](bitmap)
+	bitCount = countBitsAVX2(rows)
+	archsimd.ClearAVXUpperBits()
+	return bitCount, 32 * len(rows)
+}
+
+func subtractBitsSIMD(difference, first, second []byte) (bitCount, byteCount int) {
+	if activeSet == portable {
+		return 0, 0
+	}
+	rows := viewArrays[[32]byte](difference)
+	subtractBitsAVX2(rows, viewArrays[[32]byte](first), viewArrays[[32]byte](second))
+	return countBitsSIMD(difference)
+}
+
+//go:noinline
+func subtractBitsAVX2(differences, firsts, seconds [][32]byte) {
+	firsts, seconds = firsts[:len(differences)], seconds[:len(differences)]
+	for index := range differences {
+		archsimd.LoadUint8x32(&firsts[index]).AndNot(archsimd.LoadUint8x32(&seconds[index])).Store(&differences[index])
+	}
+}
+
+// countBitsAVX2 looks up each half of a byte.
+//
+//go:noinline
+func countBitsAVX2(rows [][32]byte) int {
+	halfCounts := archsimd.LoadUint8x16Slice(setBitCounts[:])
+	table, halfMask, halfShift := archsimd.Uint8x32{}.SetLo(halfCounts).SetHi(halfCounts), archsimd.BroadcastUint8x32(0x0f), archsimd.BroadcastUint32x8(4)
+	zeros, sums := archsimd.BroadcastUint8x32(0), archsimd.BroadcastUint64x4(0)
+	for index := range rows {
+		row := archsimd.LoadUint8x32(&rows[index])
+		low, high := row.And(halfMask), row.AsUint32x8().ShiftRight(halfShift).AsUint8x32().And(halfMask)
+		sums = sums.Add(table.PermuteOrZeroGrouped(low.AsInt8x32()).Add(table.PermuteOrZeroGrouped(high.AsInt8x32())).SumAbsDiff(zeros).AsUint64x4())
+	}
+	pairs := sums.GetLo().Add(sums.GetHi())
+	return int(pairs.GetElem(0) + pairs.GetElem(1))
 }

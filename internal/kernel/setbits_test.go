@@ -49,3 +49,27 @@ func BenchmarkAppendSetBits(b *testing.B) {
 		})
 	}
 }
+
+func TestSubtractAndCountBits(t *testing.T) {
+	runWithEachSet(t, func(t *testing.T) {
+		random := newRandom()
+		for _, wordCount := range []int{0, 1, 3, 4, 5, 8, 9, 63, 1024} {
+			drawByte := func() byte { return byte(random.Uint32()) }
+			first, second := drawSlice(8*wordCount, drawByte), drawSlice(8*wordCount, drawByte)
+			var expected []uint16
+			for position := range 64 * wordCount {
+				// Two of three spans have no bit, and the spans start anywhere in a cache line.
+				if position/1100%3 != 1 {
+					second[position/8] |= 1 << (position % 8)
+				}
+				if first[position/8]&^second[position/8]>>(position%8)&1 == 1 {
+					expected = append(expected, uint16(position))
+				}
+			}
+			if bitCount := SubtractBits(first, first, second); bitCount != len(expected) || CountBits(first) != len(expected) {
+				t.Fatalf("%d words have %d and %d bits, expected %d", wordCount, bitCount, CountBits(first), len(expected))
+			}
+			requireIdentical(t, "set bits", AppendSetBits(nil, first, len(expected)), expected)
+		}
+	})
+}

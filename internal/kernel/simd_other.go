@@ -30,3 +30,9 @@ func addPackedSIMD(_, _ []byte, _ int) int                                   { r
 func addPackedLevelsSIMD(*FloatBlock, []byte, int, float32) int              { return 0 }
 func narrowGroupsSIMD(_, _ []byte, _ int) int                                { return 0 }
 func addNarrowSIMD(_, _ []byte, _ int) int                                   { return 0 }
+func readSlotBitsSIMD([]SlotWord, uint32, []uint32) (_, _ uint64, _ int)     { return 0, 0, 0 }
+func packLowBitsSIMD([]byte, []uint16, uint) int                             { return 0 }
+func packBucketsSIMD([]byte, []uint16, uint) int                             { return 0 }
+func addLowBitsSIMD([]uint16, []byte, uint) (int, bool)                      { return 0, true }
+func subtractBitsSIMD(_, _, _ []byte) (int, int)                             { return 0, 0 }
+func countBitsSIMD([]byte) (int, int)                                        { return 0, 0 }

@@ -2,8 +2,9 @@ package patient
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
+
+	"github.com/pomona-consortium/pomona/internal/kernel"
 )
 
 // Bitmap is a dense block of a [PackedSet]: [BlockSlotCount] bits in little-endian order. A loop
@@ -28,12 +29,7 @@ func (bitmap *Bitmap) getWord(index int) uint64 {
 
 // SetDifference stores the members of first that are not in second, and returns their number. Either may be bitmap.
 func (bitmap *Bitmap) SetDifference(first, second *Bitmap) (count int) {
-	for index := range bitmapSize / 8 {
-		word := first.getWord(index) &^ second.getWord(index)
-		binary.LittleEndian.PutUint64(bitmap[8*index:8*index+8], word)
-		count += bits.OnesCount64(word)
-	}
-	return count
+	return kernel.SubtractBits(bitmap[:], first[:], second[:])
 }
 
 // AppendOffsetsExcept appends the offsets of a [PackedSet.GetBlockData] result that are not in excluded.
@@ -73,15 +69,4 @@ func (set PackedSet) GetBitmap(index Index) *Bitmap {
 	return set.viewBitmap(set.findBlock(uint16(index>>keyShift)), new(Bitmap))
 }
 
-func countBits(bitmap []byte) (bitCount uint32) {
-	for ; len(bitmap) >= 32; bitmap = bitmap[32:] {
-		first, second := binary.LittleEndian.Uint64(bitmap), binary.LittleEndian.Uint64(bitmap[8:])
-		third, fourth := binary.LittleEndian.Uint64(bitmap[16:]), binary.LittleEndian.Uint64(bitmap[24:])
-		bitCount += uint32(bits.OnesCount64(first) + bits.OnesCount64(second))
-		bitCount += uint32(bits.OnesCount64(third) + bits.OnesCount64(fourth))
-	}
-	for ; len(bitmap) >= 8; bitmap = bitmap[8:] {
-		bitCount += uint32(bits.OnesCount64(binary.LittleEndian.Uint64(bitmap)))
-	}
-	return bitCount
-}
+func countBits(bitmap []byte) uint32 { return uint32(kernel.CountBits(bitmap)) }

@@ -19,8 +19,8 @@ type listLayout struct {
 	lowSize, size int
 }
 
-// listPadding lets the coders read and write whole words at the end of a list.
-const listPadding = 8
+// listPadding lets the coders read and write whole words and vectors at the end of a list.
+const listPadding = kernel.EliasFanoPadding
 
 var errInvalidList = errors.New("a block of the delta has offsets that are out of order or miscounted")
 
@@ -36,8 +36,10 @@ func computeListLayout(length int) listLayout {
 func appendEliasFano(encoded []byte, offsets []uint16) []byte {
 	layout, start := computeListLayout(len(offsets)), len(encoded)
 	encoded = append(encoded, make([]byte, layout.size+listPadding)...)
-	packLowBits(encoded[start:], offsets, layout.lowBitCount)
-	packBuckets(encoded[start+layout.lowSize:], offsets, layout.lowBitCount)
+	lowBits, vector := encoded[start:], encoded[start+layout.lowSize:]
+	packedCount := kernel.PackLowBitsPrefix(lowBits, offsets, layout.lowBitCount)
+	packLowBits(lowBits[packedCount/8*int(layout.lowBitCount):], offsets[packedCount:], layout.lowBitCount)
+	packBuckets(vector, offsets, kernel.PackBucketsPrefix(vector, offsets, layout.lowBitCount), layout.lowBitCount)
 	return encoded[:start+layout.size]
 }
 
@@ -63,19 +65,20 @@ func addAscendingBit(word uint64, previousIndex, bit uint) uint64 {
 	return word&sameWordMask | 1<<(bit%64)
 }
 
+// packBuckets sets the bits of the offsets from firstPosition on.
+//
 //go:noinline
-func packBuckets(vector []byte, offsets []uint16, lowBitCount uint) {
-	// The vector has fewer than three bits for each offset.
-	var words [4 * maxListLength / 64]uint64
-	var word uint64
-	var previousIndex uint
-	for position, offset := range offsets {
-		bit := uint(position) + uint(offset)>>(lowBitCount%64)
-		word, previousIndex = addAscendingBit(word, previousIndex, bit), bit/64
-		words[previousIndex] = word
+func packBuckets(vector []byte, offsets []uint16, firstPosition int, lowBitCount uint) {
+	if firstPosition == len(offsets) {
+		return
 	}
-	for wordIndex, word := range words[:previousIndex+1] {
-		binary.LittleEndian.PutUint64(vector[8*wordIndex:], word)
+	getBit := func(position int) uint { return uint(position) + uint(offsets[position])>>(lowBitCount%64) }
+	previousIndex := getBit(firstPosition) / 64
+	word := binary.LittleEndian.Uint64(vector[8*previousIndex:])
+	for position := firstPosition; position < len(offsets); position++ {
+		bit := getBit(position)
+		word, previousIndex = addAscendingBit(word, previousIndex, bit), bit/64
+		binary.LittleEndian.PutUint64(vector[8*previousIndex:8*previousIndex+8], word)
 	}
 }
 
@@ -97,14 +100,22 @@ func decodeEliasFano(offsets []uint16, data []byte, length int) ([]uint16, error
 
 // addLowBits replaces each set bit of the vector by its offset, and reports whether those ascend within a block.
 func addLowBits(setBits []uint16, packed *[bitmapSize]byte, lowBitCount uint) bool {
+	// The bucket numbers never fall, so the last one decides whether all offsets are within the block.
+	if last := len(setBits) - 1; last >= 0 && (int(setBits[last])-last)<<lowBitCount >= BlockSlotCount {
+		return false
+	}
 	lowMask, lowestAllowed, signs := 1<<lowBitCount-1, 0, 0
-	for position, bit := range setBits {
+	position, isAscending := kernel.AddLowBitsPrefix(setBits, packed[:], lowBitCount)
+	if position > 0 {
+		lowestAllowed = int(setBits[position-1]) + 1
+	}
+	for ; position < len(setBits); position++ {
 		lowStart := uint(position) * lowBitCount
 		low := int(binary.LittleEndian.Uint32(packed[lowStart/8:lowStart/8+4])>>(lowStart%8)) & lowMask
-		offset := (int(bit)-position)<<(lowBitCount%32) | low
+		offset := (int(setBits[position])-position)<<(lowBitCount%32) | low
 		setBits[position], signs, lowestAllowed = uint16(offset), signs|(offset-lowestAllowed), offset+1
 	}
-	return signs >= 0 && lowestAllowed <= BlockSlotCount
+	return isAscending && signs >= 0
 }
 
 // searchEliasFano reports whether the list has offset. It skips the earlier buckets a byte at a time.

@@ -18,7 +18,7 @@ func (set PackedSet) AppendMissing(missing, indexes []Index) []Index {
 		if len(set.containers) > 0 && set.containers[0].key == key {
 			part, set.containers = set.containers[0], set.containers[1:]
 		}
-		block := indexes[:countInBlock(indexes)]
+		block := indexes[:countUpTo(indexes, indexes[0]|(BlockSlotCount-1))]
 		switch data := set.getData(part); {
 		case part.isRun:
 			missing = appendMissingFromRuns(missing, block, data[2:])
@@ -32,9 +32,9 @@ func (set PackedSet) AppendMissing(missing, indexes []Index) []Index {
 	return missing
 }
 
-// countInBlock returns how many of the ascending indexes are in the block of the first, in time logarithmic in that number.
-func countInBlock(indexes []Index) int {
-	lastIndex, end := indexes[0]|(BlockSlotCount-1), 1
+// countUpTo returns how many of the ascending indexes are at most lastIndex, as the first is, in time logarithmic in that number.
+func countUpTo(indexes []Index, lastIndex Index) int {
+	end := 1
 	for end < len(indexes) && indexes[end] <= lastIndex {
 		end *= 2
 	}
@@ -80,13 +80,13 @@ func appendMissingFromArray(missing, indexes []Index, data []byte) []Index {
 
 func appendMissingFromRuns(missing, indexes []Index, runs []byte) []Index {
 	const runSize, strideSize = 4, 64
+	// A hospital's own enrollment gives it long runs. The indexes in such a run are skipped by a search.
+	const minSkippedDistance = 16
 	// The current run has the offsets from first to first + maxDistance. runs has the later ones.
 	first, maxDistance := uint32(BlockSlotCount), uint32(0)
-	for _, index := range indexes {
+	for position := 0; position < len(indexes); position++ {
+		index := indexes[position]
 		offset := index % BlockSlotCount
-		if offset-first <= maxDistance {
-			continue
-		}
 		for len(runs) > strideSize && readUint16(runs[strideSize:], 0) <= offset {
 			runs = runs[strideSize:]
 		}
@@ -95,6 +95,8 @@ func appendMissingFromRuns(missing, indexes []Index, runs []byte) []Index {
 		}
 		if offset-first > maxDistance {
 			missing = append(missing, index)
+		} else if maxDistance >= minSkippedDistance {
+			position += countUpTo(indexes[position:], index-offset+first+maxDistance) - 1
 		}
 	}
 	return missing

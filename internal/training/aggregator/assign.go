@@ -21,7 +21,13 @@ type namedPatients struct {
 	lists []*patientList
 	all   *patient.Set
 	// sharedByShard has those whom several lists name.
-	sharedByShard [patient.MaxShardCount]patient.PackedSet
+	sharedByShard [patient.MaxShardCount][]sharedWord
+}
+
+// sharedWord is a nonzero slotWord.Shared, with its index in passBuffers.words.
+type sharedWord struct {
+	index int
+	bits  uint64
 }
 
 // collectPatients takes time in proportion to the lists, as assignPatients does, however many other patients exist.
@@ -33,31 +39,64 @@ func collectPatients(lists []*patientList) *namedPatients {
 		for _, run := range pass.runs {
 			addNamings(buffers.words, buffers.usedWords, run.getIndexes())
 		}
+		shared := buffers.shared[:0]
 		for group, usedBits := range buffers.usedWords {
 			for ; usedBits != 0; usedBits &= usedBits - 1 {
 				wordIndex := 64*group + bits.TrailingZeros64(usedBits)
 				word, firstIndex := &buffers.words[wordIndex], patient.MakeIndex(pass.shard, uint32(64*wordIndex))
-				buffers.marked.AddWord(firstIndex, word.marked)
-				buffers.shared.AddWord(firstIndex, word.shared)
+				buffers.marked.AddWord(firstIndex, word.Marked)
+				if word.Shared != 0 {
+					shared = append(shared, sharedWord{wordIndex, word.Shared})
+				}
 			}
 		}
-		setsByShard[pass.shard], named.sharedByShard[pass.shard] = buffers.marked.BuildSet(), buffers.shared.BuildSet()
+		setsByShard[pass.shard], named.sharedByShard[pass.shard], buffers.shared = buffers.marked.BuildSet(), slices.Clone(shared), shared
 	})
 	named.all = patient.UnpackUnion(setsByShard[:]...)
 	return named
 }
 
-// addNamings marks the patients, and makes those shared who were marked. It is not inlined, because its loop would then
-// spill registers.
+// addNamings marks the patients of the ascending indexes, and makes those shared who were marked. Patients who were enrolled
+// together have nearby slots, and a change of their word for each of them would wait for the previous one's store.
+func addNamings(words []slotWord, usedWords []uint64, indexes []patient.Index) {
+	const groupLength = 8
+	// The indexes before pendingStart are added.
+	pendingStart := 0
+	for start := 0; start+groupLength <= len(indexes); start += groupLength {
+		group := (*[groupLength]patient.Index)(indexes[start:])
+		first, last := group[0], group[groupLength-1]
+		if last-first >= 64 {
+			continue
+		}
+		if pendingStart < start {
+			addEachNaming(words, usedWords, indexes[pendingStart:start])
+		}
+		pendingStart = start + groupLength
+		// The bits below the first patient's belong to the next word.
+		namedBits := uint64(1)<<(first%64) | 1<<(group[1]%64) | 1<<(group[2]%64) | 1<<(group[3]%64) |
+			1<<(group[4]%64) | 1<<(group[5]%64) | 1<<(group[6]%64) | 1<<(last%64)
+		nextBits := namedBits & (1<<(first%64) - 1)
+		addWordNamings(words, usedWords, first, namedBits^nextBits)
+		addWordNamings(words, usedWords, last, nextBits)
+	}
+	addEachNaming(words, usedWords, indexes[pendingStart:])
+}
+
+// addEachNaming is not inlined, because its loop would then spill registers.
 //
 //go:noinline
-func addNamings(words []slotWord, usedWords []uint64, indexes []patient.Index) {
+func addEachNaming(words []slotWord, usedWords []uint64, indexes []patient.Index) {
 	for _, index := range indexes {
-		wordIndex := patient.GetSlot(index) / 64
-		word, bit := &words[wordIndex], uint64(1)<<(index%64)
-		word.marked, word.shared = word.marked|bit, word.shared|word.marked&bit
-		usedWords[wordIndex/64] |= 1 << (wordIndex % 64)
+		addWordNamings(words, usedWords, index, 1<<(index%64))
 	}
+}
+
+// addWordNamings adds namedBits to the word of index.
+func addWordNamings(words []slotWord, usedWords []uint64, index patient.Index, namedBits uint64) {
+	wordIndex := patient.GetSlot(index) / 64
+	word := &words[wordIndex]
+	word.Marked, word.Shared = word.Marked|namedBits, word.Shared|word.Marked&namedBits
+	usedWords[wordIndex/64] |= 1 << (wordIndex % 64)
 }
 
 // encodeExhausted returns the patients whom a member has reported as exhausted and none has named, or nil if there is none.
@@ -118,9 +157,10 @@ type passBuffers struct {
 	words     []slotWord
 	usedWords []uint64
 	// firstRanks has, for each of words that has a shared patient, the number of those before it.
-	firstRanks     []uint32
-	marked, shared patient.SetBuilder
-	batch          []patient.Index
+	firstRanks []uint32
+	marked     patient.SetBuilder
+	shared     []sharedWord
+	batch      []patient.Index
 	// claims has one bit for each naming, which is set if its list gets the patient.
 	claims []uint64
 	// sharedNamings has each naming of a shared patient, plus the patient's slot.
@@ -130,9 +170,9 @@ type passBuffers struct {
 	randomWords [1024]uint32
 }
 
-// slotWord describes 64 slots. A patient's bit is in shared if several lists name it. collectPatients marks the named
+// slotWord describes 64 slots. A patient's bit is in Shared if several lists name it. collectPatients marks the named
 // patients, and assignPatients the denied ones, who are then not shared.
-type slotWord struct{ marked, shared uint64 }
+type slotWord = kernel.SlotWord
 
 // An element of sharedNamings or reservoirs is the index of a naming's bit in claims, times claimUnit, plus a smaller number.
 const claimUnit = patient.MaxSlotCount
@@ -158,20 +198,16 @@ func (buffers *passBuffers) runPass(lastSlot uint32, visit func()) {
 }
 
 // classifyPatients sets words and firstRanks, and returns the number of shared patients who are not denied.
-func (buffers *passBuffers) classifyPatients(shared, denied patient.PackedSet) (sharedCount int) {
+func (buffers *passBuffers) classifyPatients(shared []sharedWord, denied patient.PackedSet) (sharedCount int) {
 	words, usedWords, firstRanks := buffers.words, buffers.usedWords, buffers.firstRanks
 	for batch := range denied.IterateBatches(&buffers.batch) {
 		addNamings(words, usedWords, batch)
 	}
-	for batch := range shared.IterateBatches(&buffers.batch) {
-		for _, index := range batch {
-			wordIndex := patient.GetSlot(index) / 64
-			word := &words[wordIndex]
-			firstRanks[wordIndex] = uint32(sharedCount - bits.OnesCount64(word.shared))
-			isAdmitted := ^word.marked >> (index % 64) & 1
-			word.shared, sharedCount = word.shared|isAdmitted<<(index%64), sharedCount+int(isAdmitted)
-			usedWords[wordIndex/64] |= 1 << (wordIndex % 64)
-		}
+	for _, named := range shared {
+		word := &words[named.index]
+		word.Shared, firstRanks[named.index] = named.bits&^word.Marked, uint32(sharedCount)
+		sharedCount += bits.OnesCount64(word.Shared)
+		usedWords[named.index/64] |= 1 << (named.index % 64)
 	}
 	return sharedCount
 }
@@ -179,23 +215,13 @@ func (buffers *passBuffers) classifyPatients(shared, denied patient.PackedSet) (
 // claimUnshared appends one element to claims for at most 64 indexes of one list. Its bit i is set if no other list
 // names indexes[i]. The namings of shared patients go to sharedNamings.
 func (buffers *passBuffers) claimUnshared(indexes []patient.Index) {
-	deniedBits, sharedBits := readSlotBits(buffers.words, indexes)
+	deniedBits, sharedBits := kernel.ReadSlotBits(buffers.words, indexes[0]-patient.GetSlot(indexes[0]), indexes)
 	firstClaimIndex, namings := uint64(64*len(buffers.claims)), buffers.sharedNamings
 	for remaining := sharedBits; remaining != 0; remaining &= remaining - 1 {
 		position := bits.TrailingZeros64(remaining)
 		namings = append(namings, (firstClaimIndex+uint64(position))*claimUnit+uint64(patient.GetSlot(indexes[position])))
 	}
 	buffers.claims, buffers.sharedNamings = append(buffers.claims, (1<<len(indexes)-1)&^(deniedBits|sharedBits)), namings
-}
-
-//go:noinline
-func readSlotBits(words []slotWord, indexes []patient.Index) (markedBits, sharedBits uint64) {
-	for position := len(indexes) - 1; position >= 0; position-- {
-		index := indexes[position]
-		word := &words[patient.GetSlot(index)/64]
-		markedBits, sharedBits = 2*markedBits+word.marked>>(index%64)&1, 2*sharedBits+word.shared>>(index%64)&1
-	}
-	return markedBits, sharedBits
 }
 
 // claimShared sets the bit in claims of one naming of each shared patient. A patient's k-th naming replaces the choice
@@ -211,7 +237,7 @@ func (buffers *passBuffers) claimShared(sharedCount int) {
 		kernel.ExpandMask(randomWords, start, &seed)
 		for offset, naming := range namings {
 			wordIndex := naming % claimUnit / 64
-			reservoir := &reservoirs[int(firstRanks[wordIndex])+bits.OnesCount64(words[wordIndex].shared&(1<<(naming%64)-1))]
+			reservoir := &reservoirs[int(firstRanks[wordIndex])+bits.OnesCount64(words[wordIndex].Shared&(1<<(naming%64)-1))]
 			counted := *reservoir + 1
 			// replaceMask selects the claim's index if the product is below 2^32, and otherwise nothing.
 			replaceMask := -((uint64(randomWords[offset])*(counted%claimUnit) - 1<<32) >> 63) * claimUnit

@@ -118,7 +118,19 @@ func newPatientLists(cohort [][]patient.Index) (lists []*patientList) {
 
 // The lists span several workers and many batches of random words, and give bitmap containers on every shard.
 func TestLongListsGiveEachAdmittedPatientToOneClient(t *testing.T) {
-	cohort := drawCohort(22, 100_000, 14e6)
+	checkAssignment(t, drawCohort(22, 100_000, 14e6))
+}
+
+// Groups of nearby slots take other loops than scattered ones. These lists have both kinds, and every size of gap in between.
+func TestDenseListsGiveEachAdmittedPatientToOneClient(t *testing.T) {
+	for _, patientsPerClient := range []int{1000, 3000, 10_000, 100_000} {
+		checkAssignment(t, drawCohort(5, patientsPerClient, 80_000))
+	}
+}
+
+// checkAssignment denies the patients of the fourth client.
+func checkAssignment(t *testing.T, cohort [][]patient.Index) {
+	t.Helper()
 	lists, claimed := newPatientLists(cohort), patient.NewSet(cohort[3]...)
 	named := collectPatients(lists).all
 	collectPatients(lists).assignPatients(claimed)
@@ -160,6 +172,33 @@ func TestDenseCohortSurvivesEncoding(t *testing.T) {
 	decoded, err := patient.DecodeSet(patient.EncodeSet(collectPatients(newPatientLists([][]patient.Index{indexes})).all))
 	if err != nil || !slices.Equal(decoded.ToArray(), indexes) {
 		t.Errorf("decoded set differs from the %d named patients, with error %v", len(indexes), err)
+	}
+}
+
+// drawEnrolledCohort returns 21% of the patients of each of 60 hospitals. Those have enrolled 14M patients in turn, in batches
+// that have consecutive slots, and a fifth of the patients belong to a second hospital.
+func drawEnrolledCohort() [][]patient.Index {
+	const hospitalCount, batchSlotCount = 60, 2048
+	random, cohort := rand.New(rand.NewPCG(1, 2)), make([][]patient.Index, hospitalCount)
+	for shard := range uint32(16) {
+		for slot := range uint32(14e6 / 16) {
+			if random.IntN(100) >= 21 {
+				continue
+			}
+			first, second := int(slot/batchSlotCount%hospitalCount), random.IntN(5*hospitalCount)
+			if cohort[first] = append(cohort[first], patient.MakeIndex(shard, slot)); second < hospitalCount && second != first {
+				cohort[second] = append(cohort[second], patient.MakeIndex(shard, slot))
+			}
+		}
+	}
+	return cohort
+}
+
+func BenchmarkAssignEnrolledPatients(b *testing.B) {
+	lists := newPatientLists(drawEnrolledCohort())
+	denied := collectPatients(lists[:3]).all
+	for b.Loop() {
+		collectPatients(lists).assignPatients(denied)
 	}
 }
 

@@ -48,8 +48,9 @@ type Shard struct {
 	// speed, so it may differ between replicas.
 	MinDeferredCount uint64
 
-	id    uint32
-	store statestore.Store
+	id           uint32
+	store        statestore.Store
+	versionCache versioned.VersionCache
 
 	// The columns are indexed by slot, and have the directory's length.
 	directory       directory
@@ -225,16 +226,16 @@ func (shard *Shard) answerQuery(query *statev1.ShardQuery) *statev1.ShardResult 
 }
 
 func (shard *Shard) hasThirdVersion() bool {
-	return versioned.HasEntered(shard.store, clusterversion.Third)
+	return shard.versionCache.HasEntered(shard.store, clusterversion.Third)
 }
 
 func (shard *Shard) hasFourthVersion() bool {
-	return versioned.HasEntered(shard.store, clusterversion.Fourth)
+	return shard.versionCache.HasEntered(shard.store, clusterversion.Fourth)
 }
 
 // hasFifthVersion reports whether commands have the logic of cluster version 5.
 func (shard *Shard) hasFifthVersion() bool {
-	return versioned.HasEntered(shard.store, clusterversion.Fifth)
+	return shard.versionCache.HasEntered(shard.store, clusterversion.Fifth)
 }
 
 func reject(reason pomonav1.ErrorReason, format string, arguments ...any) *statev1.ShardResult {

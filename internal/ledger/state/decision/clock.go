@@ -2,7 +2,6 @@ package decision
 
 import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 )
@@ -17,7 +16,7 @@ func (group *Group) advanceClock(command *statev1.AdvanceClock) *statev1.Decisio
 	if command.NowMs > group.nowMs && group.hasThirdVersion() {
 		group.startTimeouts(command.NowMs - group.nowMs)
 		stallMs := command.NowMs - group.nowMs
-		if versioned.HasEntered(group.store, clusterversion.Fourth) {
+		if group.versionCache.HasEntered(group.store, clusterversion.Fourth) {
 			// The step may include idle time from before the queued decisions.
 			stallMs = min(stallMs, maxStallStepMs)
 		}
@@ -40,7 +39,7 @@ func (group *Group) NeedsStep(nowMs uint64) bool {
 		}
 	}
 	// Before version 4, some timeouts start at the clock's current value.
-	return !versioned.HasEntered(group.store, clusterversion.Fourth) || group.transactions.Len() > 0 ||
+	return !group.versionCache.HasEntered(group.store, clusterversion.Fourth) || group.transactions.Len() > 0 ||
 		hasDueTimeout(group.grants, nowMs) || hasDueTimeout(group.leases, nowMs) || hasDueTimeout(group.stagedBlobs, nowMs)
 }
 
@@ -58,11 +57,8 @@ func hasDueTimeout[Record timedRecord](table *statestore.Table[uint64, Record], 
 	return false
 }
 
-// hasThirdVersion reads the store only until the answer is true, because a group's version never falls. Only a
-// command may call it.
 func (group *Group) hasThirdVersion() bool {
-	group.isAtThirdVersion = group.isAtThirdVersion || versioned.HasEntered(group.store, clusterversion.Third)
-	return group.isAtThirdVersion
+	return group.versionCache.HasEntered(group.store, clusterversion.Third)
 }
 
 // startTimeouts adds stepMs to each deadline that awaits the clock.
@@ -87,5 +83,5 @@ func (group *Group) startTimeouts(stepMs uint64) {
 
 // hasFifthVersion reports whether commands have the logic of cluster version 5.
 func (group *Group) hasFifthVersion() bool {
-	return versioned.HasEntered(group.store, clusterversion.Fifth)
+	return group.versionCache.HasEntered(group.store, clusterversion.Fifth)
 }

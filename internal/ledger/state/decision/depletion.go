@@ -7,7 +7,6 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
@@ -59,7 +58,7 @@ const DepletedReason = "more of its cohort than max_denied_fraction has too litt
 
 // recordFailure keeps the reason of an attempt that has ended without a charge. It ignores a direct transaction.
 func (group *Group) recordFailure(outcome *pomonav1.Outcome) {
-	if attempt := outcome.GetAttempt(); attempt != nil && versioned.HasEntered(group.store, clusterversion.Fourth) {
+	if attempt := outcome.GetAttempt(); attempt != nil && group.versionCache.HasEntered(group.store, clusterversion.Fourth) {
 		study := group.studies.Get(attempt.Study)
 		study.FailureReason = outcome.Reason
 		group.saveStudy(study)

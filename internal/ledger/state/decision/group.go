@@ -35,6 +35,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -46,11 +47,8 @@ type Group struct {
 	id    uint32
 	store statestore.Store
 	// nowMs is the logical clock.
-	nowMs uint64
-	// isAtThirdVersion belongs to hasThirdVersion.
-	isAtThirdVersion bool
-	// hasShortDigests belongs to getRequestDigestSize.
-	hasShortDigests bool
+	nowMs        uint64
+	versionCache versioned.VersionCache
 
 	// transactions holds the undecided transactions by subject key, and
 	// undecided holds their sequence numbers and the unopened ones of grants.

@@ -7,7 +7,6 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
@@ -100,9 +99,9 @@ func (group *Group) saltDigests(record *pomonav1.AuditRecord) *pomonav1.AuditRec
 	return record
 }
 
-// getRequestDigestSize returns the length of a new record's request_digest and commit_digest. Only Apply may call it.
+// getRequestDigestSize returns the length of a new record's request_digest and commit_digest.
 func (group *Group) getRequestDigestSize() int {
-	if group.hasShortDigests = group.hasShortDigests || versioned.HasEntered(group.store, clusterversion.Fourth); group.hasShortDigests {
+	if group.versionCache.HasEntered(group.store, clusterversion.Fourth) {
 		return shortDigestSize
 	}
 	return sha256.Size

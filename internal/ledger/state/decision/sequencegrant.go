@@ -5,7 +5,6 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/sequenceset"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -41,7 +40,7 @@ func (group *Group) grantSequences(command *statev1.GrantSequences) *statev1.Dec
 		FirstSequence:  group.nextSequence,
 		UnopenedBitmap: slices.Repeat([]byte{0xff}, int(count/8)),
 		DeadlineMs:     group.nowMs + GrantDurationMs,
-		AwaitsClock:    versioned.HasEntered(group.store, clusterversion.Fourth),
+		AwaitsClock:    group.versionCache.HasEntered(group.store, clusterversion.Fourth),
 	}
 	for shard := range command.ShardCount {
 		if !group.queues[shard].isFull() {

@@ -9,7 +9,6 @@ import (
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
-	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 )
@@ -99,7 +98,7 @@ func (group *Group) setStudyState(command *statev1.SetStudyState) *statev1.Decis
 		return rejectNotRunning(study)
 	default:
 		group.changeStudyState(study, command.State, "")
-		if command.State == studyStopped && versioned.HasEntered(group.store, clusterversion.Third) {
+		if command.State == studyStopped && group.versionCache.HasEntered(group.store, clusterversion.Third) {
 			group.appendHistory(&pomonav1.AuditRecord{Outcome: restorerecord.NewStop(command.Study)})
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -75,6 +76,20 @@ func WriteVersion(store statestore.Store, version uint32) {
 func HasEntered(reader statestore.Reader, version uint32) bool {
 	// Open has refused a record that ReadVersion rejects.
 	enteredVersion, _ := ReadVersion(reader)
+	return enteredVersion >= version
+}
+
+// VersionCache spares a state machine's frequent commands the read of [HasEntered], which searches the disk. It is safe for
+// concurrent use, and the zero value is ready.
+type VersionCache struct{ highestVersion atomic.Uint32 }
+
+// HasEntered is [HasEntered] for one key space. It reads only until the answer is true, because a group's version never falls.
+func (cache *VersionCache) HasEntered(reader statestore.Reader, version uint32) bool {
+	if cache.highestVersion.Load() >= version {
+		return true
+	}
+	enteredVersion, _ := ReadVersion(reader)
+	cache.highestVersion.Store(enteredVersion)
 	return enteredVersion >= version
 }
 

@@ -103,6 +103,31 @@ func TestHasEnteredFollowsTheLog(t *testing.T) {
 	}
 }
 
+type countingReader struct {
+	statestore.Reader
+	readCount int
+}
+
+func (reader *countingReader) Get(key []byte) ([]byte, bool) {
+	reader.readCount++
+	return reader.Reader.Get(key)
+}
+
+func TestVersionCacheReadsOnlyForVersionsThatAreNotEntered(t *testing.T) {
+	store := statestore.MemoryStore{}
+	machine, reader := testutil.Must(openMachine(store)), &countingReader{Reader: store}
+	var cache VersionCache
+	for version := clusterversion.First; version <= clusterversion.Current; version++ {
+		machine.Apply(marshalEntry(version))
+		reader.readCount = 0
+		isEntered := cache.HasEntered(reader, version)
+		if !isEntered || !cache.HasEntered(reader, version) || !cache.HasEntered(reader, clusterversion.First) ||
+			cache.HasEntered(reader, version+1) || reader.readCount != 2 {
+			t.Errorf("the cache disagrees with a group at version %d, or made %d reads, expected 2", version, reader.readCount)
+		}
+	}
+}
+
 func TestStateOfLaterVersionIsRefused(t *testing.T) {
 	_, err := openMachine(statestore.MemoryStore{versionKey: {0, 0, 0, 99}})
 	testutil.RequireErrorText(t, err, fmt.Sprint("the group is at version 99, and this binary has version ", clusterversion.Current))

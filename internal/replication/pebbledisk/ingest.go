@@ -46,7 +46,7 @@ func (disk *Disk) WriteBulk(operations storage.Batch) {
 	}
 	// The tables must not survive a crash that loses an earlier write.
 	disk.Write(nil, true)
-	checkError("ingest tables", disk.database.Ingest(context.Background(), paths))
+	disk.runWrite("ingest tables", func() error { return disk.database.Ingest(context.Background(), paths) })
 }
 
 func (disk *Disk) writeTable(path string, operations storage.Batch) error {

@@ -34,6 +34,7 @@ type Disk struct {
 	directory string
 	// ingestCount numbers the files of WriteBulk.
 	ingestCount atomic.Uint64
+	iterators   lookupIterators
 }
 
 // Open opens or creates the store in directory.
@@ -142,7 +143,9 @@ func checkError(operation string, err error) {
 }
 
 // Close releases the store. No snapshot may be open.
-func (disk *Disk) Close() error { return disk.database.Close() }
+func (disk *Disk) Close() error {
+	return errors.Join(disk.iterators.discardIterators(0), disk.database.Close())
+}
 
 // FlushMemtable moves all earlier writes from the write-ahead log to tables.
 func (disk *Disk) FlushMemtable() { checkError("flush", disk.database.Flush()) }
@@ -170,7 +173,7 @@ func (disk *Disk) Write(operations storage.Batch, sync bool) {
 			checkError("write", batch.DeleteRange(operation.Key, operation.Value, nil))
 		}
 	}
-	checkError("write", batch.Commit(&pebble.WriteOptions{Sync: sync}))
+	disk.runWrite("write", func() error { return batch.Commit(&pebble.WriteOptions{Sync: sync}) })
 	checkError("write", batch.Close())
 }
 
@@ -188,9 +191,14 @@ type reader struct {
 	cache  *blockCache
 }
 
-func (reader reader) iterate(options *pebble.IterOptions, use func(iterator *pebble.Iterator)) {
+func (reader reader) openIterator(options *pebble.IterOptions) *pebble.Iterator {
 	iterator, err := reader.source.NewIter(options)
 	checkError("read", err)
+	return iterator
+}
+
+func (reader reader) iterate(options *pebble.IterOptions, use func(iterator *pebble.Iterator)) {
+	iterator := reader.openIterator(options)
 	defer func() { checkError("read", iterator.Close()) }()
 	use(iterator)
 }
@@ -211,15 +219,20 @@ func copyValue(iterator *pebble.Iterator) []byte {
 	return bytes.Clone(value)
 }
 
-// Get uses an iterator because Pebble's own Get ignores the bloom filters of
-// the last level, which holds most keys.
+// newLookupOptions exists because Pebble's own Get ignores the bloom filters of the last level, which holds most keys.
+func newLookupOptions() *pebble.IterOptions { return &pebble.IterOptions{UseL6Filters: true} }
+
 func (reader reader) Get(key []byte) (value []byte, found bool) {
-	reader.iterate(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) {
-		if found = iterator.SeekPrefixGE(key); found {
-			value = copyValue(iterator)
-		}
-		reader.cache.recordLookup(iterator)
-	})
+	reader.iterate(newLookupOptions(), func(iterator *pebble.Iterator) { value, found = reader.seekValue(iterator, key) })
+	return value, found
+}
+
+func (reader reader) seekValue(iterator *pebble.Iterator, key []byte) (value []byte, found bool) {
+	if found = iterator.SeekPrefixGE(key); found {
+		value = copyValue(iterator)
+	}
+	reader.cache.recordLookup(iterator)
+	iterator.ResetStats()
 	return value, found
 }
 

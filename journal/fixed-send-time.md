@@ -79,7 +79,7 @@ lateness of a whole trainer is visible. Two former known issues are instances of
 
 - **A long stall is visible without noise.** Hiding it forever means charging the patients forever for noise. By default a stall is now a dropout, and costs no allowance.
   With `SkipUnsampled` it costs at most five rounds, by the same count of consecutive failures, so the stall rules are gone.
-- **Leaving reveals that the trainer caused the dropouts.** An agent could stay, and drop out forever. That makes each round of the study last until `upload_timeout`, and the
+- **Leaving reveals that the trainer caused the dropouts.** An agent could stay, and drop out forever. That makes each round of the study last the whole window, and the
   hospital would end the program anyway, which is as visible. Leaving after any five dropouts would end every program in a network outage. A longer default training time
   reveals the same one bit.
 

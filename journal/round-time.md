@@ -20,7 +20,9 @@ That alone would drop clients that are counted today. Each of these has one answ
 | Its link is congested, so the postponement would be late too | It adds twice its last upload's duration to what it declares |
 | The admission was slow to arrive | It sees that from the two deadlines that it was sent, and counts its time from earlier |
 | Its vector is in a relay's sum, or its relay has failed | Only the relay's report makes a relayed client overdue. A silent relay leaves the full wait. |
-| The server was paused, and has not read the request | A timer that fires late starts the grace period again |
+| It has repeated its join | The server counts from each response |
+| The server was paused, and has not read the request | A timer fires five times in the grace period, and starts that again if it is late |
+| Its trainer stalls for several short rounds | The attempt right after a dropout gives it the whole window |
 | A network fault has silenced many | Uploads close early only without one client or a tenth, and only if the round passes. After one refusal the attempt waits for all. Otherwise the first clients to recover would reach the threshold, and exclude the rest. |
 | It has an earlier release | It declares nothing |
 
@@ -35,6 +37,19 @@ No rule that ends the wait can avoid that, because until it returns it is the sa
   It is the upper end of the random range, and not the draw. With the exact planned time, the service could measure a delay of milliseconds that an unfinished patient's call causes.
 - **A postponement** is sent before the trainer starts, or after the latest send time by a client that will upload. A dropout is decided at the training deadline, which is earlier, so every dropout is silent, whenever and
   why its trainer failed. A slow download first postponed from its timer, which would have fired during training, and so shown whether the trainer had failed by then.
+
+## An independent check
+
+A model tester who had not written the change broke both conditions in its first form. Each find ran on real processes, beside the code before the change.
+
+| Find | Cause | Change |
+| --- | --- | --- |
+| One stall of 15 s made `Run` leave the study for good, where it had cost one round | The limit of five failed attempts relied on each lasting `upload_timeout`, and now meant 13 s. A stall of 8 s also raised the default training time twice. | The whole window after a dropout. Declaring nothing there would still lose a second round, and counting one failure in each `upload_timeout` would lose five. Always postponing after a dropout would give up the gain for every late trainer. `TestAttemptRightAfterADropoutHasTheWholeWindow` |
+| A client that repeated its join after 3 s was dropped in 3 of 3 rounds | The server counted from the admission, and the client from the response | The server counts from each response. A join that it never answers leaves the full wait. `TestClientIsOverdueOnlyWhileSilent` |
+| A pause of the aggregator that ended within 156 ms after a due time dropped a client in 7 of 12 rounds | Only the last timer's lateness was checked | Five checks. `TestPauseOfTheServerRepeatsTheGracePeriod` |
+| On one processor, an early postponement arrived after 1 ms without a slow patient, and after 11 ms with one | It was only started before the trainer | Training starts after its answer, or after an eighth of the time left. `TestPostponementEndsBeforeTrainingStarts` |
+
+The last find also showed an older leak of the same kind, which is open: the agent follows the lease during training, and on one processor a Go trainer's plain loop delays that call by up to 13 ms.
 
 ## Options
 

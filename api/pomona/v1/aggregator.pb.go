@@ -404,7 +404,7 @@ type JoinRequest struct {
 	// The fields above are complete, even if they are empty. An agent of
 	// version 3 leaves patients out without reporting them.
 	ReportsOmissions bool `protobuf:"varint,92,opt,name=reports_omissions,json=reportsOmissions,proto3" json:"reports_omissions,omitempty"`
-	// The time from the admission until the caller starts its upload, at the
+	// The time from the response until the caller starts its upload, at the
 	// latest. It must depend on no patient. Uploads may close 1.25 s after that,
 	// unless this one is in progress or postponed. If it is unset, the caller is
 	// awaited until the upload deadline.

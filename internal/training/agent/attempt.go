@@ -123,6 +123,9 @@ func (study *Study) newAttempt(announced *announcement) *Attempt {
 	attempt.isEvaluation = evaluation.IsEvaluationRound(study.GetSpec(), attempt.GetID().GetRound())
 	attempt.trainer = study.selectTrainer(attempt.isEvaluation)
 	attempt.timing = *cmp.Or(study.timing.Load(), &study.agent.timing)
+	if deadline := attempt.trainer.dropoutDeadline.Load(); deadline != nil {
+		attempt.followsDropout = time.Until(*deadline) > roundwire.GracePeriod
+	}
 	if announced.relay.isUsable() {
 		attempt.relay = announced.relay
 	}
@@ -138,6 +141,8 @@ type Attempt struct {
 	// trainer is the study's state for this kind of round.
 	trainer *trainerState
 	timing  Timing
+	// followsDropout is true if the attempt that the client dropped out of has ended before its upload deadline.
+	followsDropout bool
 	// relay gets the first try of each call, unless it is nil.
 	relay *relaySession
 }
@@ -216,10 +221,13 @@ func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Up
 		return nil, attempt.wrapError("join", ErrStatisticsStudy)
 	}
 	update, err := attempt.joinRoster(ctx, patients)
+	if err == nil {
+		err = update.startSchedule()
+	}
 	if err != nil {
+		update.discardUnsealed()
 		return nil, attempt.wrapError("join", err)
 	}
-	update.declaration.confirmSchedule(update)
 	return update, nil
 }
 
@@ -271,8 +279,8 @@ func (attempt *Attempt) requestAdmission(ctx context.Context, cohort []patient.I
 	if err != nil {
 		return nil, err
 	}
-	declared := attempt.startDeclaration(sendDelay, admissionTime, uploadDeadline, func() {
-		attempt.postponeUpload(context.WithoutCancel(ctx), assignment.ClientIndex)
+	declared := attempt.startDeclaration(ctx, sendDelay, admissionTime, uploadDeadline, func(ctx context.Context) {
+		attempt.postponeUpload(ctx, assignment.ClientIndex)
 	})
 	defer func() {
 		if err != nil {

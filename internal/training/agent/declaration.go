@@ -22,6 +22,8 @@ const (
 	uploadDurationUnit = 250 * time.Millisecond
 	// relayPostponeTimeout leaves time to reach the aggregator within its grace period.
 	relayPostponeTimeout = 250 * time.Millisecond
+	// A postponement before training may take 1/postponeTimeoutDivisor of the time until the upload deadline.
+	postponeTimeoutDivisor = 8
 )
 
 // computeSendDelay returns the join's send_delay, or nil if the client must be awaited until the upload deadline.
@@ -48,42 +50,50 @@ func (timing Timing) ComputeMaxSendDelay(trainingTime time.Duration, parameterCo
 type declaration struct {
 	postponeTime time.Time
 	timer        *time.Timer
-	// startPostponement does not block, and has an effect only once.
-	startPostponement func()
+	// Each call of postpone waits for the same request.
+	postpone, cancelPostponement func()
 	// canUpload is set from when the schedule is final until sealing. Only then can the trainer make the client drop out.
 	canUpload atomic.Pointer[func() bool]
 }
 
 // startDeclaration returns nil if sendDelay is. uploadDeadline is that of the admission, which arrived at admissionTime.
-func (attempt *Attempt) startDeclaration(sendDelay *durationpb.Duration, admissionTime, uploadDeadline time.Time, postpone func()) *declaration {
+func (attempt *Attempt) startDeclaration(
+	ctx context.Context, sendDelay *durationpb.Duration, admissionTime, uploadDeadline time.Time, postpone func(context.Context),
+) *declaration {
 	if sendDelay == nil {
 		return nil
 	}
 	// The server's time started when it sent the admission. A later deadline than the announced one shows a longer transit.
 	transitTime := max(0, uploadDeadline.Sub(attempt.GetUploadDeadline()))
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	declared := &declaration{
-		postponeTime:      admissionTime.Add(sendDelay.AsDuration() + roundwire.PostponeDelay - transitTime),
-		startPostponement: sync.OnceFunc(func() { go postpone() }),
+		postponeTime:       admissionTime.Add(sendDelay.AsDuration() + roundwire.PostponeDelay - transitTime),
+		postpone:           sync.OnceFunc(func() { postpone(ctx) }),
+		cancelPostponement: cancel,
 	}
 	declared.timer = time.AfterFunc(time.Until(declared.postponeTime), func() {
 		if canUpload := declared.canUpload.Load(); canUpload == nil || (*canUpload)() {
-			declared.startPostponement()
+			declared.postpone()
 		}
 	})
 	return declared
 }
 
-// confirmSchedule must precede the trainer. A schedule that starts late postpones now, because a call during training would
-// reveal whether the trainer has failed by then.
-func (declared *declaration) confirmSchedule(update *Update) {
-	if declared == nil {
-		return
+// startSchedule starts the training time now. If the upload would then miss its send_delay, it first postpones. A call during
+// training would reveal whether the trainer has failed by then, and how busy it is.
+func (update *Update) startSchedule() (err error) {
+	declared := update.declaration
+	if update.schedule, err = update.planSchedule(update.uploadDeadline); err != nil || declared == nil {
+		return err
+	}
+	if update.schedule.latestSendTime.After(declared.postponeTime) {
+		defer time.AfterFunc(time.Until(update.uploadDeadline)/postponeTimeoutDivisor, declared.cancelPostponement).Stop()
+		declared.postpone()
+		update.schedule, err = update.planSchedule(update.uploadDeadline)
 	}
 	schedule := update.schedule
 	declared.canUpload.Store(new(func() bool { return update.canUpload(schedule) }))
-	if schedule.latestSendTime.After(declared.postponeTime) {
-		declared.startPostponement()
-	}
+	return err
 }
 
 // confirmUpload precedes sealing, which holds the mutex that canUpload needs.

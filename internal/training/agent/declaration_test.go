@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -78,11 +80,11 @@ func TestPostponementDependsOnlyOnTheScheduleAndTheUpload(t *testing.T) {
 		update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), listEvenPatients(10)...))
 		synctest.Test(t, func(t *testing.T) {
 			attempt, startTime, postponeDelays := update.attempt, time.Now(), make(chan time.Duration, 1)
-			update.declaration = attempt.startDeclaration(attempt.computeSendDelay(), startTime, attempt.GetUploadDeadline().Add(testCase.transitTime),
-				func() { postponeDelays <- time.Since(startTime) })
+			update.declaration = attempt.startDeclaration(t.Context(), attempt.computeSendDelay(), startTime,
+				attempt.GetUploadDeadline().Add(testCase.transitTime), func(context.Context) { postponeDelays <- time.Since(startTime) })
 			time.Sleep(testCase.downloadTime)
-			restartSchedule(update, time.Hour)
-			update.declaration.confirmSchedule(update)
+			update.uploadDeadline = time.Now().Add(time.Hour)
+			mustSucceed(t, update.startSchedule())
 			if testCase.trainer != nil && update.Train(t.Context(), nil, testCase.trainer) == nil {
 				testutil.Must(update.Seal(t.Context(), nil))
 			}
@@ -95,5 +97,48 @@ func TestPostponementDependsOnlyOnTheScheduleAndTheUpload(t *testing.T) {
 				t.Errorf("%s: postponed after %v, expected %v", name, delay, testCase.expectedDelay)
 			}
 		})
+	}
+}
+
+func TestPostponementEndsBeforeTrainingStarts(t *testing.T) {
+	fixture := newTimedFixture(t, 1, Timing{TrainingTime: time.Second})
+	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), 0))
+	update.stopFollowing()
+	synctest.Test(t, func(t *testing.T) {
+		attempt, endTimes := update.attempt, make(chan time.Time, 1)
+		update.uploadDeadline = time.Now().Add(time.Minute)
+		update.declaration = attempt.startDeclaration(t.Context(), durationpb.New(0), time.Now(), attempt.GetUploadDeadline(), func(ctx context.Context) {
+			<-ctx.Done()
+			endTimes <- time.Now()
+		})
+		update.declaration.stopTimer()
+		mustSucceed(t, update.startSchedule())
+		if endTime := <-endTimes; !update.schedule.startTime.Equal(endTime) || time.Until(update.uploadDeadline) != time.Minute*7/8 {
+			t.Errorf("training starts at %v, expected when the unanswered postponement timed out, at %v", update.schedule.startTime, endTime)
+		}
+	})
+}
+
+// Without this rule, one stall of 15 s fails five short rounds, and ends the participation.
+func TestAttemptRightAfterADropoutHasTheWholeWindow(t *testing.T) {
+	const window = 39 * time.Minute
+	for _, timing := range []Timing{{}, {TrainingTime: time.Second}} {
+		fixture := newTimedFixture(t, 1, timing)
+		study := fixture.openStudy()
+		for round, isWhole := range []bool{false, true} {
+			fixture.announceRound(study, uint64(round+1), nil)
+			update := testutil.Must(testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), listEvenPatients(2)))
+			if sendDelay := fixture.lastJoin.Load().GetSendDelay().AsDuration(); (update.schedule.requestedTime == window) != isWhole ||
+				(sendDelay > window) != isWhole {
+				t.Errorf("%+v: round %d has %v and a send_delay of %v", timing, round+1, update.schedule.requestedTime, sendDelay)
+			}
+			synctest.Test(t, func(t *testing.T) {
+				restartSchedule(update, time.Hour)
+				expectError(t, update.Train(t.Context(), nil, waitForDeadline), ErrTrainerTooSlow.Error())
+			})
+		}
+		if lateCount := study.trainer.lateCount.Load(); lateCount > 1 {
+			t.Errorf("%+v: one stall has raised lateCount to %d, expected at most 1", timing, lateCount)
+		}
 	}
 }

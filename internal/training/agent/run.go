@@ -143,11 +143,9 @@ func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index,
 		return err
 	}
 	// The download must not use up the training time.
-	var err error
-	if update.schedule, err = update.planSchedule(update.uploadDeadline); err != nil {
+	if err := update.startSchedule(); err != nil {
 		return attempt.wrapError("train", err)
 	}
-	update.declaration.confirmSchedule(update)
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {
 		return err
 	}

@@ -196,6 +196,8 @@ func TestOnlyTheDefaultTrainingTimeGrowsAfterLateness(t *testing.T) {
 				expectError(t, update.Train(t.Context(), nil, waitForDeadline), ErrTrainerTooSlow.Error())
 				trainingTimes = append(trainingTimes, time.Since(update.schedule.startTime))
 			})
+			// The next round starts after this one's upload deadline.
+			update.uploadDeadline = time.Now()
 		}
 		if !slices.Equal(trainingTimes, testCase.expected) {
 			t.Errorf("%+v: the training times are %v", testCase, trainingTimes)

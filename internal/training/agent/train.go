@@ -21,8 +21,10 @@ type Trainer func(ctx context.Context, model *model.Model, update *Update) error
 type trainerState struct {
 	// lateCount is the number of dropouts that have raised the default training time.
 	lateCount atomic.Int32
-	attempts  attemptMonitor
-	failures  *failureMonitor
+	// dropoutDeadline is the upload deadline of the last attempt that the trainer made the client drop out of, or nil.
+	dropoutDeadline atomic.Pointer[time.Time]
+	attempts        attemptMonitor
+	failures        *failureMonitor
 	// runningCalls maps a patient.Index to a chan struct{}, which is closed when the patient's call of AddGradients or
 	// AddEvaluatedPatients returns.
 	runningCalls sync.Map
@@ -104,6 +106,9 @@ func (update *Update) endTraining(trainerErr error, isLate bool) error {
 	// Each entry is logged in the background, because a blocked log must not delay the upload.
 	switch {
 	case err != nil && !attempt.IsSampleVisible():
+		if update.declaration != nil {
+			attempt.trainer.dropoutDeadline.Store(&update.uploadDeadline)
+		}
 		update.discardUnsealed()
 		return err
 	case err != nil:

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -81,8 +80,6 @@ type member struct {
 	postponedCount, heldCount uint32
 	// reportsOmissions is false for an agent of version 3, which states neither.
 	reportsOmissions bool
-	// sendDelay is nil if the join declared none, or came through a relay.
-	sendDelay *durationpb.Duration
 	// uploadLock holds a value while an upload of this client is being read.
 	uploadLock chan struct{}
 }

@@ -133,11 +133,6 @@ func (aggregator *aggregator) addJoin(
 			return false, err
 		}
 	}
-	sendDelay := request.GetSendDelay()
-	if transport.GetPrincipal(ctx).Role == identity.RoleRelay {
-		// The relay may hold the client's vector, so only its report makes the client overdue.
-		sendDelay = nil
-	}
 	return false, attempt.addMember(
 		&member{
 			join:                    join,
@@ -149,15 +144,18 @@ func (aggregator *aggregator) addJoin(
 			postponedCount:          request.GetPostponedPatientCount(),
 			heldCount:               min(request.GetHeldPatientCount(), request.GetPostponedPatientCount()),
 			reportsOmissions:        request.GetReportsOmissions(),
-			sendDelay:               sendDelay,
 			uploadLock:              make(chan struct{}, 1),
 		},
 	)
 }
 
-// answerJoin returns the response to a request that addJoin has accepted.
+// answerJoin returns the response to a request that addJoin has accepted. The client's send_delay counts from each response.
 func (admission *admission) answerJoin(ctx context.Context, request *pomonav1.JoinRequest) *pomonav1.JoinResponse {
 	clientIndex, _ := admission.roster.FindIndex(identity.KeyID(request.GetKeyId()))
+	// A relay may hold its client's vector, so only its report makes that client overdue.
+	if transport.GetPrincipal(ctx).Role == identity.RoleClient {
+		admission.uploads.StartSendDelay(uint32(clientIndex), request.GetSendDelay())
+	}
 	return &pomonav1.JoinResponse{
 		UploadBitWidth: roundwire.SelectOfferedBitWidth(ctx, admission.uploadBitWidth),
 		Assignment:     admission.round.EncodeAssignment(clientIndex),

@@ -13,15 +13,11 @@ import (
 // after which they may still upload.
 const maxOverdueDivisor = 10
 
-// trackUploads starts the members' due times. It must precede publishAdmission.
+// trackUploads expects every member's upload. It must precede publishAdmission.
 func (admission *admission) trackUploads() {
 	admission.uploads = roundwire.NewUploadTracker(admission.uploadDeadline, roundwire.GracePeriod, nil)
-	now := time.Now()
-	for clientIndex, member := range admission.members {
+	for clientIndex := range admission.members {
 		admission.uploads.AddClient(uint32(clientIndex))
-		if member.sendDelay != nil {
-			admission.uploads.SetDueTime(uint32(clientIndex), now.Add(member.sendDelay.AsDuration()).Add(roundwire.GracePeriod))
-		}
 	}
 }
 

@@ -143,10 +143,8 @@ func (attempt *attempt) addMember(
 			uploadLock:       make(chan struct{}, 1),
 		}
 		attempt.uploads.AddClient(assignment.ClientIndex)
-		if sendDelay := join.GetRequest().GetSendDelay(); sendDelay != nil {
-			attempt.uploads.SetDueTime(assignment.ClientIndex, time.Now().Add(sendDelay.AsDuration()).Add(roundwire.RelayGracePeriod))
-		}
 	}
+	attempt.uploads.StartSendDelay(assignment.ClientIndex, join.GetRequest().GetSendDelay())
 	response.UploadTimeLeft, response.UploadBitWidth = roundwire.ComputeTimeLeft(uploadDeadline), roundwire.SelectOfferedBitWidth(ctx, bitWidth)
 	return response, nil
 }

@@ -3,6 +3,8 @@ package roundwire
 import (
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // A client declares in its join when it will send. These times count from then. journal/round-time.md has the argument.
@@ -13,6 +15,9 @@ const (
 	RelayGracePeriod = 500 * time.Millisecond
 	// GracePeriod is when the aggregator stops waiting for one. It outlasts a pause of 1 s and a round trip.
 	GracePeriod = 1250 * time.Millisecond
+
+	// A timer fires checkCount times in a grace period. If it is late by half of that interval, the period starts again.
+	checkCount = 5
 )
 
 // UploadTracker follows the clients whose vectors an aggregator or a relay still lacks in one attempt. A client is overdue
@@ -29,9 +34,9 @@ type UploadTracker struct {
 }
 
 type trackedClient struct {
-	// timer is nil until the client has a dueTime.
+	// timer is nil until the client has a dueTime, and fires at checkTime.
 	timer                              *time.Timer
-	dueTime                            time.Time
+	dueTime, checkTime                 time.Time
 	uploadCount                        int
 	isPostponed, isOverdue, wasOverdue bool
 }
@@ -53,6 +58,13 @@ func (tracker *UploadTracker) AddClient(clientIndex uint32) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	tracker.clientsByIndex[clientIndex] = &trackedClient{}
+}
+
+// StartSendDelay follows each response to a client's join, whose sendDelay may be nil.
+func (tracker *UploadTracker) StartSendDelay(clientIndex uint32, sendDelay *durationpb.Duration) {
+	if sendDelay != nil {
+		tracker.SetDueTime(clientIndex, time.Now().Add(sendDelay.AsDuration()).Add(tracker.gracePeriod))
+	}
 }
 
 // SetDueTime gives a client a due time, or a later one.
@@ -132,25 +144,36 @@ func (tracker *UploadTracker) extendDueTime(clientIndex uint32, client *trackedC
 	if !dueTime.After(client.dueTime) {
 		return
 	}
-	client.dueTime, client.isOverdue = dueTime, false
-	switch {
-	case !dueTime.Before(tracker.uploadDeadline):
+	if client.dueTime, client.isOverdue = dueTime, false; dueTime.Before(tracker.uploadDeadline) {
+		tracker.scheduleCheck(clientIndex, client)
+	} else {
 		client.isPostponed = true
-	case client.timer == nil:
-		client.timer = time.AfterFunc(time.Until(dueTime), func() { tracker.checkDueTime(clientIndex) })
-	default:
-		client.timer.Reset(time.Until(dueTime))
+	}
+}
+
+// scheduleCheck requires mutex.
+func (tracker *UploadTracker) scheduleCheck(clientIndex uint32, client *trackedClient) {
+	now := time.Now()
+	timeLeft := client.dueTime.Sub(now)
+	delay := min(timeLeft, max(timeLeft-tracker.gracePeriod, tracker.gracePeriod/checkCount))
+	if client.checkTime = now.Add(delay); client.timer == nil {
+		client.timer = time.AfterFunc(delay, func() { tracker.checkDueTime(clientIndex) })
+	} else {
+		client.timer.Reset(delay)
 	}
 }
 
 func (tracker *UploadTracker) checkDueTime(clientIndex uint32) {
 	var isOverdue bool
 	tracker.updateClient(clientIndex, func(client *trackedClient) {
-		switch lateness := time.Since(client.dueTime); {
-		case lateness < 0 || client.isPostponed || client.uploadCount > 0:
-		case lateness > tracker.gracePeriod/8:
+		switch now := time.Now(); {
+		case client.isPostponed || client.isOverdue || client.uploadCount > 0:
+			// The end of an upload schedules the next check.
+		case now.Sub(client.checkTime) > tracker.gracePeriod/checkCount/2:
 			// This process was paused or starved, so the client's request may be unread.
-			tracker.extendDueTime(clientIndex, client, time.Now().Add(tracker.gracePeriod))
+			tracker.extendDueTime(clientIndex, client, now.Add(tracker.gracePeriod))
+		case now.Before(client.dueTime):
+			tracker.scheduleCheck(clientIndex, client)
 		default:
 			client.isOverdue, client.wasOverdue, isOverdue = true, true, true
 		}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 func TestClientIsOverdueOnlyWhileSilent(t *testing.T) {
@@ -16,6 +18,7 @@ func TestClientIsOverdueOnlyWhileSilent(t *testing.T) {
 	}{
 		"silent":                  {func(*UploadTracker) {}, dueDelay},
 		"postponed":               {func(tracker *UploadTracker) { tracker.PostponeClient(0) }, uploadWindow},
+		"repeated join":           {func(tracker *UploadTracker) { tracker.StartSendDelay(0, durationpb.New(3*time.Second)) }, dueDelay + 2*time.Second + GracePeriod},
 		"earlier due time":        {func(tracker *UploadTracker) { tracker.SetDueTime(0, time.Now()) }, dueDelay},
 		"due time after deadline": {func(tracker *UploadTracker) { tracker.SetDueTime(0, time.Now().Add(time.Hour)) }, uploadWindow},
 		"upload in progress":      {func(tracker *UploadTracker) { tracker.StartUpload([]uint32{0}) }, uploadWindow},
@@ -74,16 +77,21 @@ func TestOverdueClientIsExpectedAgainOnceItCalls(t *testing.T) {
 	}
 }
 
-// A due time in the past makes the timer late, as a pause of the server does.
+// The test delays the tracker's timer, as a pause of the server does.
 func TestPauseOfTheServerRepeatsTheGracePeriod(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		startTime := time.Now()
-		tracker := NewUploadTracker(startTime.Add(time.Minute), GracePeriod, nil)
-		tracker.AddClient(0)
-		tracker.SetDueTime(0, startTime.Add(-time.Second))
-		<-tracker.GetSettledChannel()
-		if delay := time.Since(startTime); delay != GracePeriod {
-			t.Errorf("the client is overdue after %v, expected %v", delay, GracePeriod)
-		}
-	})
+	const dueDelay = 5 * time.Second
+	for _, pauseEnd := range []time.Duration{dueDelay - 300*time.Millisecond, dueDelay + time.Millisecond, dueDelay + time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			tracker := NewUploadTracker(startTime.Add(time.Hour), GracePeriod, nil)
+			tracker.AddClient(0)
+			tracker.SetDueTime(0, startTime.Add(dueDelay))
+			time.Sleep(dueDelay - 700*time.Millisecond)
+			tracker.updateClient(0, func(client *trackedClient) { client.timer.Reset(pauseEnd - time.Since(startTime)) })
+			<-tracker.GetSettledChannel()
+			if delay := time.Since(startTime); delay != pauseEnd+GracePeriod {
+				t.Errorf("after a pause until %v, the client is overdue at %v, expected %v later", pauseEnd, delay, GracePeriod)
+			}
+		})
+	}
 }

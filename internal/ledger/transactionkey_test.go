@@ -4,10 +4,14 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"slices"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/audit/restorerecord"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -49,6 +53,11 @@ func TestKeyWithAnotherHospitalsTokenIsRedacted(t *testing.T) {
 	for group := range testutil.Must(reader.GetLayout(f.ctx, &pomonav1.GetLayoutRequest{})).DecisionGroupCount {
 		records = append(records, testutil.Must(reader.ListAuditRecords(f.ctx, &pomonav1.ListAuditRecordsRequest{DecisionGroup: group})).Records...)
 	}
+	records = slices.DeleteFunc(records, func(encoded []byte) bool {
+		var record pomonav1.AuditRecord
+		testutil.RequireNoError(t, proto.Unmarshal(encoded, &record))
+		return restorerecord.IsProjectChange(record.Outcome)
+	})
 	if len(records) != 1 || strings.Contains(string(records[0]), key) {
 		t.Errorf("records are %q, expected one without the token", records)
 	}

@@ -10,6 +10,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 )
 
@@ -20,6 +21,9 @@ func (service *Service) CreatePolicy(ctx context.Context, request *pomonav1.Crea
 		return nil, asInvalidArgument(err)
 	}
 	command := &statev1.CreatePolicy{Request: makePolicyParameters(request), Policy: policy}
+	if service.members.Placements.GetClusterVersion() >= clusterversion.Fifth {
+		command.Caller = describeCaller(ctx)
+	}
 	if policy, err = service.policies.CreatePolicy(ctx, command); err != nil {
 		return nil, err
 	}

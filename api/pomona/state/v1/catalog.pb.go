@@ -678,7 +678,9 @@ type CreatePolicy struct {
 	// their last bits between processors.
 	Request *PolicyParameters `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// The catalog assigns its id.
-	Policy        *v1.Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	Policy *v1.Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Set from version 5, for the audit log. The catalog does not store it.
+	Caller        *Caller `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +725,13 @@ func (x *CreatePolicy) GetRequest() *PolicyParameters {
 func (x *CreatePolicy) GetPolicy() *v1.Policy {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *CreatePolicy) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
 	}
 	return nil
 }
@@ -2251,10 +2260,11 @@ const file_pomona_state_v1_catalog_proto_rawDesc = "" +
 	"\x06person\x182 \x01(\v2\x1d.pomona.state.v1.PersonRecordR\x06person\x12K\n" +
 	"\x12unconfirmed_merges\x183 \x03(\v2\x1c.pomona.state.v1.RecordMergeR\x11unconfirmedMerges\x12J\n" +
 	"\x11unchecked_persons\x184 \x03(\v2\x1d.pomona.state.v1.PersonRecordR\x10uncheckedPersons\x128\n" +
-	"\aproject\x18( \x01(\v2\x1e.pomona.state.v1.ProjectResultR\aproject\"v\n" +
+	"\aproject\x18( \x01(\v2\x1e.pomona.state.v1.ProjectResultR\aproject\"\xa7\x01\n" +
 	"\fCreatePolicy\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.pomona.state.v1.PolicyParametersR\arequest\x12)\n" +
-	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\"s\n" +
+	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12/\n" +
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"s\n" +
 	"\x0eRestoreCatalog\x12-\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x11.pomona.v1.PolicyR\bpolicies\x122\n" +
 	"\x15project_change_number\x18( \x01(\x04R\x13projectChangeNumber\"\xab\x02\n" +
@@ -2444,27 +2454,28 @@ var file_pomona_state_v1_catalog_proto_depIdxs = []int32{
 	35, // 30: pomona.state.v1.CatalogResult.project:type_name -> pomona.state.v1.ProjectResult
 	6,  // 31: pomona.state.v1.CreatePolicy.request:type_name -> pomona.state.v1.PolicyParameters
 	34, // 32: pomona.state.v1.CreatePolicy.policy:type_name -> pomona.v1.Policy
-	34, // 33: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
-	36, // 34: pomona.state.v1.UpdatePolicy.caller:type_name -> pomona.state.v1.Caller
-	37, // 35: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
-	3,  // 36: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
-	14, // 37: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
-	34, // 38: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
-	14, // 39: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
-	37, // 40: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
-	17, // 41: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
-	37, // 42: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
-	27, // 43: pomona.state.v1.Placement.archive:type_name -> pomona.v1.ArchiveSettings
-	38, // 44: pomona.state.v1.Placement.replica_sets:type_name -> pomona.state.v1.ReplicaSet
-	17, // 45: pomona.state.v1.AddDecisionGroups.groups:type_name -> pomona.state.v1.GroupPlacement
-	17, // 46: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
-	38, // 47: pomona.state.v1.ApplyPlan.replica_sets:type_name -> pomona.state.v1.ReplicaSet
-	36, // 48: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	36, // 33: pomona.state.v1.CreatePolicy.caller:type_name -> pomona.state.v1.Caller
+	34, // 34: pomona.state.v1.RestoreCatalog.policies:type_name -> pomona.v1.Policy
+	36, // 35: pomona.state.v1.UpdatePolicy.caller:type_name -> pomona.state.v1.Caller
+	37, // 36: pomona.state.v1.UpdateNodes.added_nodes:type_name -> pomona.v1.LedgerNode
+	3,  // 37: pomona.state.v1.CatalogRecord.policies:type_name -> pomona.state.v1.CreatePolicy
+	14, // 38: pomona.state.v1.CatalogRecord.placement:type_name -> pomona.state.v1.Placement
+	34, // 39: pomona.state.v1.PolicyCacheRecord.policies:type_name -> pomona.v1.Policy
+	14, // 40: pomona.state.v1.PlacementCacheRecord.placement:type_name -> pomona.state.v1.Placement
+	37, // 41: pomona.state.v1.Placement.nodes:type_name -> pomona.v1.LedgerNode
+	17, // 42: pomona.state.v1.Placement.groups:type_name -> pomona.state.v1.GroupPlacement
+	37, // 43: pomona.state.v1.Placement.former_addresses:type_name -> pomona.v1.LedgerNode
+	27, // 44: pomona.state.v1.Placement.archive:type_name -> pomona.v1.ArchiveSettings
+	38, // 45: pomona.state.v1.Placement.replica_sets:type_name -> pomona.state.v1.ReplicaSet
+	17, // 46: pomona.state.v1.AddDecisionGroups.groups:type_name -> pomona.state.v1.GroupPlacement
+	17, // 47: pomona.state.v1.ApplyPlan.groups:type_name -> pomona.state.v1.GroupPlacement
+	38, // 48: pomona.state.v1.ApplyPlan.replica_sets:type_name -> pomona.state.v1.ReplicaSet
+	36, // 49: pomona.state.v1.RecordMerge.caller:type_name -> pomona.state.v1.Caller
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_catalog_proto_init() }

@@ -166,6 +166,12 @@ func (catalog *Catalog) createPolicy(command *statev1.CreatePolicy) []byte {
 		return reject(apierror.InvalidArgument, "policy %q would exceed the limit of %d policies", policy.Name, budget.MaxPolicyCount)
 	}
 	policy.Id = uint32(len(catalog.record.Policies))
+	if caller := command.Caller; caller != nil {
+		catalog.advancePools(caller)
+		catalog.recordChange(&pomonav1.ProjectChange{Actor: caller.Actor, Value: &pomonav1.ProjectChange_Policy{Policy: policy}})
+		catalog.savePools()
+		command.Caller = nil
+	}
 	catalog.record.Policies = append(catalog.record.Policies, command)
 	catalog.saveRecord()
 	return catalog.listPolicies()

@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/state/budget"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 var listQuery = statestore.Marshal(
@@ -117,5 +118,22 @@ func TestOnlyOneChainOfManifestsIsRecorded(t *testing.T) {
 			(result.Error.GetReason() == apierror.Conflict) != step.isConflict {
 			t.Errorf("chain %q: result is %v with error %v, expected a conflict: %t", step.chain, &result, err, step.isConflict)
 		}
+	}
+}
+
+func TestCreationOfAPolicyIsAudited(t *testing.T) {
+	store := statestore.MemoryStore{}
+	command := &statev1.CatalogCommand{}
+	testutil.RequireNoError(t, proto.Unmarshal(encodeCreation("standard", 1e-6, 100), command))
+	command.GetCreatePolicy().Caller = &statev1.Caller{Actor: "operator/admin", TimeUnixNs: 5 * nsPerMs}
+	// A retry follows a restart.
+	for range 2 {
+		testutil.RequireNoError(t, apierror.FromDetail(decodeResult(t, openCatalog(t, store).Apply(statestore.Marshal(command))).Error))
+	}
+	// A command of version 4 has no caller.
+	openCatalog(t, store).Apply(encodeCreation("earlier", 1e-6, 100))
+	changes := openCatalog(t, store).getGrantWork(&statev1.GetGrantWork{}).Changes
+	if len(changes) != 1 || changes[0].Actor != "operator/admin" || changes[0].TimeUnixMs != 5 || changes[0].GetPolicy().GetName() != "standard" {
+		t.Errorf("the audit log gets the changes %v, expected one creation", changes)
 	}
 }

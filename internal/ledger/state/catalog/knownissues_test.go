@@ -5,9 +5,7 @@ import (
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/versioned"
-	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
-	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -18,13 +16,4 @@ func TestPoolIgnoresAClockThatJumpsAhead(t *testing.T) {
 	catalog.applyAt(1000, &statev1.ProjectCommand{})
 	units := catalog.describePools(1000)[0].AvailableUnits
 	testutil.ExpectFailure(t, units >= msPerYear, "the pool has %d units after a second, expected far less than a year's", units)
-}
-
-func TestCreationOfAPolicyIsAudited(t *testing.T) {
-	store := statestore.MemoryStore{}
-	versioned.WriteVersion(store, clusterversion.Current)
-	catalog := openCatalog(t, store)
-	testutil.RequireNoError(t, apierror.FromDetail(decodeResult(t, catalog.Apply(encodeCreation("standard", 1e-6, 100))).Error))
-	changes := catalog.getGrantWork(&statev1.GetGrantWork{}).Changes
-	testutil.ExpectFailure(t, len(changes) == 0, "the audit log gets the changes %v, expected the creation", changes)
 }

@@ -39,6 +39,17 @@ version keeps one model for each charge, and makes the latest version the one to
 The opt-out is beside the specification. Inside it, agents and trustees of the first release would refuse the study, and
 nobody could change it after a pause.
 
+## After a resume
+
+A rejection resets the evidence. A model tester saw an empty round applied after a resume: that is the first detection's delay again, and the next rejection undoes it.
+Keeping the evidence at its limit was tried, in 100,000 simulated resumes each. It was rejected, because it pauses a repaired study with a false reason.
+
+| Count, in deviations | First empty round applied: reset | Kept | Repaired study paused within 20 rounds: reset | Kept |
+| --- | --- | --- | --- | --- |
+| 6.7 | 2.5% | 0.03% | 0.003% | 0.04% |
+| 3.3 | 87% | 4.8% | 0.03% | 5.3% |
+| 1.5 | 100% | 23% | 0.03% | 31% |
+
 ## On a cluster
 
 The first study was stored by the first release. Both ran with that release's agents and trustees.

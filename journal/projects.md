@@ -42,7 +42,8 @@ refused call's own pass took that grant for one whose study was still being crea
 
 At first a new study could be checked against a project that had not yet adopted its earlier studies; see
 `bugs/projects-grant-before-adoption.md`. One limit remains: a node whose clock jumps ahead unlocks the pool early; the pool then waits for that time, and
-projects' shares still hold.
+projects' shares still hold. Two fixes were rejected by reasoning. Taking the units back at the next earlier time leaves the grants that the jump has started, and lets a
+slow clock date a new grant as abandoned. A monotonic clock would keep a wrong time of the boot after its correction. A fix needs the time of a majority of the nodes.
 
 ## The order of the queue
 

@@ -7,5 +7,6 @@
 - **Rejected:** Comparing the ends of the logs. After every crash a disk is ahead by entries that were not acknowledged or that the share covers, and so is a backup of an outage. Nearly every restore would have been refused.
   A file of marks that each node rewrites: it adds a write a second, and the disks of version 4 would lack it.
 - **Cost:** Those commands read the node's Raft log once. Nothing is added to a call.
+- **Check:** Three nodes were killed ten times under transactions and enrollments, each time just after a backup. None of the 30 rehearsals, one for each disk with that backup, was refused.
 - **Limits:** A mark follows its write by up to a second, so a copy of the last second can pass. A backup of version 4 has no marks. The calls on the disk are not recovered.
 - **Tests:** `TestDiskOrBackupRevealsARecentOlderCopy`, its control `TestDiskAndBackupAheadOfTheArchiveBlockNoRestore`, and `TestMarksAreReadFromTheLogAndTheCheckpointOfADisk`.

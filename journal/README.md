@@ -114,6 +114,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Leases for many aggregators and many decision groups](aggregator-leases.md)
 - [Noticing that an aggregator has exited](aggregator-failover.md)
 - [Three sites on one machine](three-sites.md)
+- [Failover at peak](failover-at-peak.md)
 - [The cost of a round at the ceiling](aggregator-speed.md)
 - [The 4 MB values of a round](round-data-path.md)
 - [What a 4 MB transfer costs](vector-transfers.md)

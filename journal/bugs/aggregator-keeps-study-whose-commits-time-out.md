@@ -1,7 +1,7 @@
 # An aggregator whose commits always timed out kept its study
 
-- **Found by:** a model tester.
-- **How it showed:** Every attempt ended as interrupted, and the study never moved, because the small renewals succeeded.
+- **Found by:** a model tester. It was a known issue, with a test that was expected to fail.
+- **How it showed:** Ten minutes of attempts that ended as interrupted did not move the study. The fix has not run on a slow link.
 - **Cause:** Only failures of trustees and of clients counted as a stall.
 - **Fix:** So do attempts that the ledger has not answered, if they span 10 s without a release. The aggregator then takes no study for balance for 10 minutes.
   A failure counts only while the lease is confirmed, so an outage of the group moves nothing.

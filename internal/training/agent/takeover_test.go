@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/locator"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 // takeoverNetwork is a silent aggregator, a relay that cannot reach it, and a ledger that names a successor from takeoverTime on.
@@ -85,5 +87,18 @@ func TestSuccessorOfASilentAggregatorIsFoundDuringAPoll(t *testing.T) {
 				time.Sleep(lookupTimeout)
 			})
 		}
+	}
+}
+
+func TestUploadToALostAggregatorDelaysNoLaterDeclaration(t *testing.T) {
+	fixture := newFixture(t, 1)
+	agent := fixture.newAgent("a")
+	upload := testutil.Must(testutil.Must(fixture.joinAttempt(agent)).Seal(t.Context(), nil))
+	defer upload.Close()
+	fixture.failedUploadCount.Store(math.MaxInt32)
+	fixture.setRecord(pomonav1.StudyState_STUDY_STATE_RUNNING, "successor:1")
+	fixture.isLeaseLost.Store(true)
+	if err := upload.Send(t.Context()); !errors.Is(err, errLeaseMoved) || agent.lastUploadDuration.Load() != 0 {
+		t.Errorf("the upload has error %v and lastUploadDuration is %d, expected a moved lease and 0", err, agent.lastUploadDuration.Load())
 	}
 }

@@ -87,7 +87,12 @@ func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt
 		return nil, errors.New("the upload is closed")
 	}
 	startTime := time.Now()
-	defer func() { attempt.agent.lastUploadDuration.Store(int64(time.Since(startTime))) }()
+	defer func() {
+		// The wait for a lost aggregator says nothing about the link, and would make the retry wait as long for a dropout.
+		if !errors.Is(err, errLeaseMoved) {
+			attempt.agent.lastUploadDuration.Store(int64(time.Since(startTime)))
+		}
+	}()
 	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
 		recordProgress := func() {}
 		if server.isRelay {

@@ -1,13 +1,17 @@
 package memory
 
 import (
+	"cmp"
 	"io/fs"
 	"math"
 	"os"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,11 +19,12 @@ import (
 // memory it has used before.
 const blockBytes = 32 << 20
 
-// allocateHugeBlocks returns heap blocks that the kernel is asked to back with huge pages.
-func allocateHugeBlocks(maxBytes uint64) [][]byte {
+// allocateHugeBlocks returns heap blocks, and asks the kernel to back the mappings that have them with huge pages. heap is the lowest of
+// those mappings, and nearly always the only one.
+func allocateHugeBlocks(maxBytes uint64) (blocks [][]byte, heap addressRange) {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
-		return nil
+		return nil, heap
 	}
 	//nolint:unconvert // The types depend on the architecture.
 	byteCount := int(min(maxBytes, uint64(system.Totalram)*uint64(system.Unit)/4, math.MaxInt/4))
@@ -27,15 +32,33 @@ func allocateHugeBlocks(maxBytes uint64) [][]byte {
 	// strict overcommit accounting. Twice byteCount leaves as much again for the rest of the process.
 	probe, err := unix.Mmap(-1, 0, 2*byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil || unix.Munmap(probe) != nil {
-		return nil
+		return nil, heap
 	}
-	blocks := make([][]byte, byteCount/blockBytes)
+	blocks = make([][]byte, byteCount/blockBytes)
 	for index := range blocks {
 		blocks[index] = make([]byte, blockBytes)
-		// A kernel without transparent huge pages refuses the advice, which costs only speed.
-		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE)
 	}
-	return blocks
+	// A failure of procfs, or a kernel without transparent huge pages, costs only speed.
+	var mappings []*procfs.ProcMap
+	if process, err := procfs.Self(); err == nil {
+		mappings, _ = process.ProcMaps()
+	}
+	for _, mapping := range mappings {
+		pages := addressRange{mapping.StartAddr, mapping.EndAddr}
+		if slices.ContainsFunc(blocks, func(block []byte) bool { return pages.containsAddress(uintptr(unsafe.Pointer(&block[0]))) }) {
+			pages.sendAdvice(unix.MADV_HUGEPAGE)
+			heap = cmp.Or(heap, pages)
+		}
+	}
+	return blocks, heap
+}
+
+func (pages addressRange) containsAddress(address uintptr) bool {
+	return pages.start <= address && address < pages.end
+}
+
+func (pages addressRange) sendAdvice(advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, pages.start, pages.end-pages.start, advice)
 }
 
 func getMachineBytes() int64 {
@@ -68,7 +91,7 @@ func readCgroupLimit(root fs.FS) int64 {
 	}
 }
 
-func collapsePages(hugePage []byte) {
+func collapsePages(pages addressRange) {
 	// A kernel before 6.1, or without a free huge page, refuses the advice, which costs only speed.
-	_ = unix.Madvise(hugePage, unix.MADV_COLLAPSE)
+	pages.sendAdvice(unix.MADV_COLLAPSE)
 }

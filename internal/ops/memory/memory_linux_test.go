@@ -2,6 +2,7 @@ package memory
 
 import (
 	"testing"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -33,5 +34,22 @@ func TestUseHugePagesLeavesADataLimitToTheProcess(t *testing.T) {
 	UseHugePages(4 * headroomBytes)
 	if dataBytes := readProcessStatus().VmData; dataBytes > limitBytes-headroomBytes/4 {
 		t.Errorf("data segment has %d bytes, expected at least %d below its limit of %d", dataBytes, headroomBytes/4, limitBytes)
+	}
+}
+
+func TestAdviceCoversTheHeapThatExistedBefore(t *testing.T) {
+	earlier := make([]byte, 8<<20)
+	for index := range earlier {
+		earlier[index] = byte(index >> 12)
+	}
+	heap, address := adviseHeap(2*blockBytes), uintptr(unsafe.Pointer(&earlier[0]))
+	if !heap.containsAddress(address) {
+		t.Fatalf("the advised range is %x, expected it to contain the earlier allocation at %x", heap, address)
+	}
+	heap.collapsePrefix(uint64(address-heap.start) + uint64(len(earlier)))
+	for index, value := range earlier {
+		if value != byte(index>>12) {
+			t.Fatalf("byte %d is %d after the collapse, expected %d", index, value, byte(index>>12))
+		}
 	}
 }

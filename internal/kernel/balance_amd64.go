@@ -71,10 +71,13 @@ var transposedBytes = func() (sources [64]uint8) {
 //go:noinline
 func creditBalancesAVX512(groups [][8][8]uint64, policyIDs [][64]uint8, selected []byte, credits []Credit) {
 	const halfCount = creditsPerPass / 2
+	// tables is indexed by a policy's ID modulo its length. A tag is one more than the ID whose sums the table has.
+	var tables [16]struct {
+		sums [2][1 << halfCount]uint64
+		tag  int
+	}
 	transposition, halfShift := archsimd.LoadUint8x64(&transposedBytes), archsimd.BroadcastUint64x8(halfCount)
 	ones, zeros := archsimd.BroadcastUint8x64(1), archsimd.BroadcastUint8x64(0)
-	var sums [2][1 << halfCount]uint64
-	summedPolicyID := -1
 	for index := range groups {
 		subsets := zeros
 		for position := len(credits) - 1; position >= 0; position-- {
@@ -85,8 +88,11 @@ func creditBalancesAVX512(groups [][8][8]uint64, policyIDs [][64]uint8, selected
 		for pendingBits := binary.LittleEndian.Uint64(selected[8*index:]); pendingBits != 0; {
 			policyID := policyIDs[index][bits.TrailingZeros64(pendingBits)]
 			policyBits := pendingBits & archsimd.LoadUint8x64(&policyIDs[index]).Equal(archsimd.BroadcastUint8x64(policyID)).ToBits()
-			if pendingBits &^= policyBits; int(policyID) != summedPolicyID {
-				summedPolicyID = int(policyID)
+			pendingBits &^= policyBits
+			table := &tables[int(policyID)%len(tables)]
+			sums := &table.sums
+			if table.tag != int(policyID)+1 {
+				table.tag = int(policyID) + 1
 				sumSubsets(sums[0][:], credits[:min(halfCount, len(credits))], policyID)
 				sumSubsets(sums[1][:], credits[min(halfCount, len(credits)):], policyID)
 			}

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -41,7 +42,7 @@ func TestManyCreditsChangeOnlySelectedBalances(t *testing.T) {
 	runWithEachSet(t, func(t *testing.T) {
 		random := newRandom()
 		for _, length := range listLengths() {
-			balances, policyIDs := drawSlice(length, random.Uint64), drawSlice(length, func() uint8 { return uint8(85 * random.IntN(4)) })
+			balances, policyIDs := drawSlice(length, random.Uint64), drawSlice(length, func() uint8 { return []uint8{0, 16, 85, 170, 255}[random.IntN(5)] })
 			// Every second group has one policy.
 			for index := range policyIDs {
 				if index/64%2 == 1 {
@@ -72,9 +73,17 @@ func BenchmarkBalances(b *testing.B) {
 		return Credit{drawSlice(1<<13, func() byte { return byte(random.Uint32() & random.Uint32()) }), &CostTable{1}}
 	})
 	selected := slices.Repeat([]byte{0xff}, 1<<13)
-	runWithEachSet(b, func(b *testing.B) {
-		for b.Loop() {
-			CreditBalances(balances, policyIDs, selected, credits...)
+	// Patients who were enrolled one at a time can alternate between policies.
+	for _, runLength := range []int{2048, 1} {
+		for index := range policyIDs {
+			policyIDs[index] = uint8(index / runLength % 3)
 		}
-	})
+		b.Run(fmt.Sprint("runLength=", runLength), func(b *testing.B) {
+			runWithEachSet(b, func(b *testing.B) {
+				for b.Loop() {
+					CreditBalances(balances, policyIDs, selected, credits...)
+				}
+			})
+		})
+	}
 }

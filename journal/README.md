@@ -83,6 +83,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Cluster versions](cluster-versions.md)
 - [Masked sums and models: in the log or in a blob store](log-or-blob-store.md)
 - [Small commands behind large writes](large-entries.md)
+- [One window for a node's large commands](node-window.md)
 - [Large values off the critical path](large-value-transfers.md)
 - [Giving the space of `values.dat` back](value-store-space.md)
 - [Review of storage and replication](storage-review.md)

@@ -168,8 +168,8 @@ func (archiver *Archiver) StartProposal(groupID uint32, command []byte, isSample
 	}
 }
 
-// Propose is [replication.Host.Propose] behind the gate.
-func (archiver *Archiver) Propose(ctx context.Context, groupID uint32, command []byte, isSampled bool) ([]byte, error) {
+// Propose is [replication.Host.Propose] behind the gate. It calls onApplied, which may be nil, before a result waits there.
+func (archiver *Archiver) Propose(ctx context.Context, groupID uint32, command []byte, isSampled bool, onApplied func()) ([]byte, error) {
 	filter, err := archiver.selectFilter(sharding.GroupID(groupID), command, isSampled)
 	if err != nil {
 		return nil, err
@@ -177,6 +177,9 @@ func (archiver *Archiver) Propose(ctx context.Context, groupID uint32, command [
 	outcome, err := archiver.host.ProposeEntry(ctx, groupID, command)
 	if err != nil || filter == nil {
 		return outcome.Result, err
+	}
+	if onApplied != nil {
+		onApplied()
 	}
 	return waitForResult(ctx, func(done func([]byte, error)) { filter(groupID, command, outcome, done) })
 }

@@ -63,7 +63,7 @@ func TestSnapshotBridgesTheEntriesThatALongOutageDrops(t *testing.T) {
 	proposeUntilAcknowledged := func(command string) (result []byte) {
 		testutil.WaitUntil(t, "the command is acknowledged", func() bool {
 			var err error
-			result, err = archiver.Propose(ctx, groupID, []byte(command), false)
+			result, err = archiver.Propose(ctx, groupID, []byte(command), false, nil)
 			return err == nil
 		})
 		return result

@@ -41,7 +41,7 @@ type sharedProposal struct {
 }
 
 // joinProposal returns the result of the proposal of command that is in progress. If there is none, it starts
-// propose once the window allows it. propose must not depend on ctx.
+// propose once the window allows it. propose returns nil if ctx has ended before the proposal, and must not depend on ctx after that.
 func (set *proposalSet) joinProposal(
 	ctx context.Context, command []byte, propose func() *peerv1.CallResult,
 ) *peerv1.CallResult {

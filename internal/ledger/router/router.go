@@ -62,6 +62,7 @@ type Router struct {
 	// groups is not modified after New. It also has every decision group that can be added.
 	groups    map[sharding.GroupID]*group
 	forwarder *forwarder
+	window    nodeWindow
 
 	peersMutex sync.RWMutex // guards peers
 	peers      map[uint64]*Peer

@@ -46,19 +46,34 @@ func (router *Router) ExecuteCall(
 
 // executeCall runs call on this node's replica.
 func (router *Router) executeCall(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
-	if call.GetKind() == peerv1.CallKind_CALL_KIND_PROPOSE && len(call.Payload) > maxSmallCallBytes {
-		propose := func() *peerv1.CallResult { return router.callReplica(router.ctx, id, call) }
+	if call.GetKind() == peerv1.CallKind_CALL_KIND_PROPOSE && (len(call.Payload) > maxSmallCallBytes || ctx.Value(largeResultKey{}) != nil) {
+		propose := func() *peerv1.CallResult { return router.proposeLargeCommand(ctx, id, call) }
 		return router.groups[id].largeProposals.joinProposal(ctx, call.Payload, propose)
 	}
-	return router.callReplica(ctx, id, call)
+	return router.callReplica(ctx, id, call, nil)
 }
 
-func (router *Router) callReplica(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
+// proposeLargeCommand returns nil if ctx ends before the command is proposed, and otherwise does not depend on ctx. The node's
+// window is for the sake of small transactions, so it delays neither their own commands, nor any while there are none.
+func (router *Router) proposeLargeCommand(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
+	if call.IsPaced || !router.GetPacer().HasRecentArrival() {
+		return router.callReplica(router.ctx, id, call, nil)
+	}
+	release, err := router.window.acquireSpace(ctx, len(call.Payload))
+	if err != nil {
+		return nil
+	}
+	defer release()
+	return router.callReplica(router.ctx, id, call, release)
+}
+
+// callReplica passes onApplied to [archiver.Archiver.Propose].
+func (router *Router) callReplica(ctx context.Context, id sharding.GroupID, call *peerv1.Call, onApplied func()) *peerv1.CallResult {
 	var payload []byte
 	var err error
 	switch kind := call.GetKind(); kind {
 	case peerv1.CallKind_CALL_KIND_PROPOSE:
-		payload, err = router.options.Archiver.Propose(ctx, uint32(id), call.Payload, call.IsSampled)
+		payload, err = router.options.Archiver.Propose(ctx, uint32(id), call.Payload, call.IsSampled, onApplied)
 	case peerv1.CallKind_CALL_KIND_QUERY:
 		payload, err = router.options.Archiver.Query(ctx, uint32(id), call.Payload)
 	case peerv1.CallKind_CALL_KIND_PROBE:

@@ -41,7 +41,8 @@ type Pacer struct {
 	// length counts the tasks and arrivals of the next tick.
 	length int
 
-	isPacing bool
+	isPacing        bool
+	lastArrivalTime time.Time
 	// arrivalCount counts the arrivals since the mode's start at modeStartTime.
 	modeStartTime time.Time
 	arrivalCount  int
@@ -56,9 +57,17 @@ func (pacer *Pacer) RecordArrival() {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	pacer.updateMode()
+	pacer.lastArrivalTime = time.Now()
 	if pacer.arrivalCount++; pacer.isPacing {
 		pacer.length++
 	}
+}
+
+// HasRecentArrival reports whether a call has arrived in the last second.
+func (pacer *Pacer) HasRecentArrival() bool {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return time.Since(pacer.lastArrivalTime) < time.Second
 }
 
 // updateMode requires the mutex.

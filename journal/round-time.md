@@ -35,8 +35,8 @@ No rule that ends the wait can avoid that, because until it returns it is the sa
 
 - **The declared time** is a function of the study, the hospital's declaration, the count of late dropouts, and the last upload's duration in steps of 250 ms. Arrivals showed the first three already.
   It is the upper end of the random range, and not the draw. With the exact planned time, the service could measure a delay of milliseconds that an unfinished patient's call causes.
-- **A postponement** is sent before the trainer starts, or after the latest send time by a client that will upload. A dropout is decided at the training deadline, which is earlier, so every dropout is silent, whenever and
-  why its trainer failed. A slow download first postponed from its timer, which would have fired during training, and so shown whether the trainer had failed by then.
+- **A postponement** is sent before the trainer starts, or after the latest send time by a client that will upload. A dropout is decided at the training deadline, which is earlier, so it is silent, whenever and
+  why its trainer failed. Only a program that runs the stages itself, and abandons an update that it could still upload, postpones and then drops out. A slow download first postponed from its timer, which would have fired during training, and so shown whether the trainer had failed by then.
 
 ## An independent check
 
@@ -47,7 +47,11 @@ A model tester who had not written the change broke both conditions in its first
 | One stall of 15 s made `Run` leave the study for good, where it had cost one round | The limit of five failed attempts relied on each lasting `upload_timeout`, and now meant 13 s. A stall of 8 s also raised the default training time twice. | The whole window after a dropout. Declaring nothing there would still lose a second round, and counting one failure in each `upload_timeout` would lose five. Always postponing after a dropout would give up the gain for every late trainer. `TestAttemptRightAfterADropoutHasTheWholeWindow` |
 | A client that repeated its join after 3 s was dropped in 3 of 3 rounds | The server counted from the admission, and the client from the response | The server counts from each response. A join that it never answers leaves the full wait. `TestClientIsOverdueOnlyWhileSilent` |
 | A pause of the aggregator that ended within 156 ms after a due time dropped a client in 7 of 12 rounds | Only the last timer's lateness was checked | Five checks. `TestPauseOfTheServerRepeatsTheGracePeriod` |
+| On a link where a sum takes half the window, a pause of 1 s dropped a client in 2 of 3 tries | The relay forwarded without it, and no second sum could arrive | It forwards early only if twice its margin is left. `TestSumOmitsAnOverdueClientOnlyIfASecondSumFits` |
 | On one processor, an early postponement arrived after 1 ms without a slow patient, and after 11 ms with one | It was only started before the trainer | Training starts after its answer, or after an eighth of the time left. `TestPostponementEndsBeforeTrainingStarts` |
+
+A new delay of 1.5 s on a link also drops a client, once, which is the case that remains. Pauses of 1 s, resets, slow syncs, links of 1 Mbit/s, the relays' faults and version 4's agents, relays and aggregators lost nobody.
+No second tester has seen the changes; the finds' scripts pass.
 
 The last find also showed an older leak of the same kind, which is open: the agent follows the lease during training, and on one processor a Go trainer's plain loop delays that call by up to 13 ms.
 

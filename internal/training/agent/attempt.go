@@ -237,11 +237,7 @@ func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) 
 		stopFollowing()
 		return nil, err
 	}
-	declared := update.declaration
-	update.stopFollowing = func() {
-		declared.stopTimer()
-		stopFollowing()
-	}
+	update.stopFollowing = stopFollowing
 	return update, nil
 }
 

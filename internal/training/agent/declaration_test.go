@@ -103,7 +103,7 @@ func TestPostponementDependsOnlyOnTheScheduleAndTheUpload(t *testing.T) {
 func TestPostponementEndsBeforeTrainingStarts(t *testing.T) {
 	fixture := newTimedFixture(t, 1, Timing{TrainingTime: time.Second})
 	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), 0))
-	update.stopFollowing()
+	update.declaration.stopTimer()
 	synctest.Test(t, func(t *testing.T) {
 		attempt, endTimes := update.attempt, make(chan time.Time, 1)
 		update.uploadDeadline = time.Now().Add(time.Minute)

@@ -36,7 +36,7 @@ type Update struct {
 	uploadDeadline time.Time
 	// declaration is nil if the join had no send_delay.
 	declaration *declaration
-	// stopFollowing calls the result of followStudy, and stops the declaration's timer.
+	// stopFollowing is the result of followStudy.
 	stopFollowing func()
 	// bitWidth is the aggregator's choice. It needs no verification, because no width reveals more than a whole upload.
 	bitWidth int
@@ -114,6 +114,7 @@ func (update *Update) discardUnsealed() {
 	if !isUnsealed {
 		return
 	}
+	update.declaration.stopTimer()
 	if err := update.hold.Release(); err != nil {
 		update.attempt.getLogger().Warn("cannot release the account's hold", "error", err)
 	}

@@ -24,7 +24,8 @@ type Upload struct {
 	attempt  *Attempt
 	header   *pomonav1.UploadHeader
 	sendTime time.Time
-	// stopFollowing is the update's.
+	// declaration and stopFollowing are the update's.
+	declaration   *declaration
 	stopFollowing func()
 	// mayBeInSum is set by a request that sent its whole body and got no error response.
 	mayBeInSum atomic.Bool
@@ -41,6 +42,7 @@ func newUpload(update *Update, vector secagg.Vector, sealedShares []byte) *Uploa
 		sendTime: update.schedule.sendTime,
 		vector:   vector,
 
+		declaration:   update.declaration,
 		stopFollowing: update.stopFollowing,
 	}
 }
@@ -77,7 +79,11 @@ func (upload *Upload) Submit(ctx context.Context) (*Receipt, error) {
 	if err := upload.attempt.sleepUntil(ctx, upload.sendTime); err != nil {
 		return nil, err
 	}
-	return upload.sendVector(ctx, upload.attempt)
+	receipt, err := upload.sendVector(ctx, upload.attempt)
+	if err == nil {
+		upload.declaration.stopTimer()
+	}
+	return receipt, err
 }
 
 func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt *Receipt, err error) {
@@ -166,6 +172,7 @@ func checkAccepted(acceptedIndexes []uint32, clientIndex uint32) error {
 // Close waits for the calls of Send in progress, and recycles the vector.
 func (upload *Upload) Close() {
 	upload.stopFollowing()
+	upload.declaration.stopTimer()
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
 	if upload.vector.Bytes != nil {

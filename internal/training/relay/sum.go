@@ -287,8 +287,10 @@ func (attempt *attempt) forwardIfDue() {
 	if open == nil || attempt.isForwarding {
 		return
 	}
-	expectedCount, _ := attempt.uploads.CountClients()
-	isComplete := expectedCount == 0 && attempt.joiningCount == 0
+	expectedCount, overdueCount := attempt.uploads.CountClients()
+	// An overdue client may still upload, so its own sum must have a whole margin after this one's.
+	hasTimeForTwoSums := time.Until(attempt.flushTime) >= attempt.uploadDeadline.Sub(attempt.flushTime)
+	isComplete := expectedCount == 0 && attempt.joiningCount == 0 && (overdueCount == 0 || hasTimeForTwoSums)
 	if !isComplete && !attempt.isSuperseded && open.shareBytes < flushShareBytes {
 		if time.Now().Before(attempt.flushTime) {
 			return

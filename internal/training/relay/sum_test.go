@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
@@ -21,7 +22,7 @@ import (
 // admitClients expects the vectors of the indexes below clientCount, none of which has a send_delay.
 func (attempt *attempt) admitClients(clientCount int, uploadWindow time.Duration) {
 	attempt.uploadDeadline, attempt.uploadWindow = time.Now().Add(uploadWindow), uploadWindow
-	attempt.uploads = roundwire.NewUploadTracker(attempt.uploadDeadline, roundwire.RelayGracePeriod, nil)
+	attempt.uploads = roundwire.NewUploadTracker(attempt.uploadDeadline, roundwire.RelayGracePeriod, attempt.reportOverdueClient)
 	for clientIndex := range uint32(clientCount) {
 		attempt.uploads.AddClient(clientIndex)
 	}
@@ -129,6 +130,29 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 							name, index, time.Until(deadline), timeLeft, testCase.expectedFallbackTimeLeft)
 					}
 				})
+			}
+		})
+	}
+}
+
+func TestSumOmitsAnOverdueClientOnlyIfASecondSumFits(t *testing.T) {
+	const uploadWindow, dueDelay = 16 * time.Second, 2 * time.Second
+	for linkTime, expectedDelay := range map[time.Duration]time.Duration{time.Second: dueDelay, 2 * time.Second: uploadWindow / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			study := &study{relay: &relay{
+				lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(linkTime)}, sumMemory: semaphore.NewWeighted(100),
+			}}
+			study.margin.addSample(linkTime)
+			study.margin.recordResult(true, linkTime, uploadWindow)
+			holder := &leaseHolder{address: "aggregator.invalid:1", joins: pomonav1connect.UnimplementedJoinBatchServiceHandler{}}
+			current := newAttempt(study, holder, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+			current.admitClients(2, uploadWindow)
+			startTime, sender := time.Now(), &member{}
+			current.uploads.SetDueTime(1, startTime.Add(dueDelay))
+			testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth)))
+			<-sender.sum.done
+			if delay := time.Since(startTime) - linkTime; delay != expectedDelay {
+				t.Errorf("a sum that takes %v is forwarded after %v, expected %v", linkTime, delay, expectedDelay)
 			}
 		})
 	}

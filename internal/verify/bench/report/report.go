@@ -51,8 +51,8 @@ type Report struct {
 	// P50RoundSeconds and P99RoundSeconds are from the scheduled start of those rounds until their version was read.
 	P50RoundSeconds *float64 `json:"p50_round_s"`
 	P99RoundSeconds *float64 `json:"p99_round_s"`
-	// SurvivorsPerRound is the mean of those rounds. OmittedClientCount counts their other clients whose upload was ready
-	// before the upload deadline.
+	// SurvivorsPerRound is the mean of those rounds. OmittedClientCount counts, in all released rounds, the other clients whose upload
+	// was ready before the upload deadline.
 	SurvivorsPerRound  *float64 `json:"survivors_per_round"`
 	OmittedClientCount int      `json:"omitted_client_count"`
 	// DirectP99Millis is from the scheduled arrival to the commit or denial, outside fault windows. A failure counts as
@@ -247,11 +247,11 @@ func (report *Report) addRoundFigures(record *history.History, rounds []Round) {
 			continue
 		}
 		report.ReleasedRoundCount++
+		report.OmittedClientCount += round.OmittedCount
 		if isOutside {
 			overheads = append(overheads, round.Overhead.Seconds())
 			roundSeconds = append(roundSeconds, (round.ReadableTime - round.Start).Seconds())
 			survivorCount += round.SurvivorCount
-			report.OmittedClientCount += round.OmittedCount
 		} else if startsInside {
 			faultOverheads = append(faultOverheads, round.Overhead.Seconds())
 		}

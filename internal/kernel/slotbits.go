@@ -3,9 +3,6 @@ package kernel
 // SlotWord has two bits for each of 64 consecutive slots.
 type SlotWord struct{ Marked, Shared uint64 }
 
-// slotGroupLength is the number of indexes that the vector implementation looks up at once.
-const slotGroupLength = 8
-
 // ReadSlotBits returns, in bit i of each result, the bits of slot indexes[i] - firstIndex. There are at most 64 indexes, which
 // ascend. It is fastest where they are at most about 20 apart.
 func ReadSlotBits(words []SlotWord, firstIndex uint32, indexes []uint32) (markedBits, sharedBits uint64) {

@@ -7,6 +7,9 @@ import (
 	"unsafe"
 )
 
+// slotGroupLength is the number of indexes that the vector implementation looks up at once.
+const slotGroupLength = 8
+
 // slotWindowLength is the number of words that fill two registers.
 const slotWindowLength = 4
 

@@ -1381,7 +1381,7 @@ type Reserve struct {
 	// remains after the cost.
 	FloorUnits []uint64 `protobuf:"varint,90,rep,packed,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
 	// From version 5: the same floors as shares, for the kept tokens that have a
-	// duplicate under that policy.
+	// duplicate under another policy.
 	FloorBillionths []uint64 `protobuf:"varint,94,rep,packed,name=floor_billionths,json=floorBillionths,proto3" json:"floor_billionths,omitempty"`
 	// The result has exhausted_count.
 	CountsExhausted bool `protobuf:"varint,91,opt,name=counts_exhausted,json=countsExhausted,proto3" json:"counts_exhausted,omitempty"`

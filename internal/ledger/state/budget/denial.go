@@ -12,12 +12,10 @@ func (shard *Shard) listBelowFloor(added *hold) (denied []patient.Index) {
 	if len(added.record.FloorUnits) == 0 {
 		return nil
 	}
-	neededUnits := accounting.AddUnitLists(added.record.CostUnits, added.record.FloorUnits)
 	for batch := range added.admitted.IterateBatches(&shard.batchBuffer) {
 		for _, index := range batch {
-			policyID, balance := int(shard.policyIDs[patient.GetSlot(index)]), shard.readBalance(index)
-			if balance < accounting.GetUnits(neededUnits, policyID) || len(added.record.FloorBillionths) > 0 &&
-				balance < accounting.AddUnits(accounting.GetUnits(added.record.CostUnits, policyID), shard.computeDuplicateFloorUnits(index, added.record.FloorBillionths)) {
+			costUnits := accounting.GetUnits(added.record.CostUnits, int(shard.policyIDs[patient.GetSlot(index)]))
+			if shard.readBalance(index) < accounting.AddUnits(costUnits, shard.computeFloorUnits(index, added.record)) {
 				denied = append(denied, index)
 			}
 		}

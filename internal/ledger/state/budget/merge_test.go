@@ -185,3 +185,19 @@ func TestKeptTokenKeepsItsDuplicatesFloor(t *testing.T) {
 		shard.expectRemaining(testCase.expectedUnits, 100-testCase.costUnits)
 	}
 }
+
+func TestOwnFloorOfAKeptTokenIsAShareOfTheMergedCapacity(t *testing.T) {
+	for costUnits, expectedUnits := range map[uint64]uint64{20: 20, 21: 40} {
+		shard := newTestShard(t, 2)
+		update := makeMergeUpdate(0, &statev1.MergeState{TokenCount: 2, Finished: true, WithheldUnits: 60})
+		update.GetUpdateMerge().DuplicatePolicyIds = []uint32{0}
+		shard.mustApply(update)
+		versioned.WriteVersion(shard.store, clusterversion.Current)
+		shard.restart()
+		command := makeReserve(0, costUnits, makeSet(0, 1))
+		reserve := command.GetReserve()
+		reserve.CostUnits[0], reserve.FloorUnits, reserve.FloorBillionths = 1, []uint64{0, 50}, []uint64{0, 500_000_000}
+		shard.mustApply(command)
+		shard.expectRemaining(expectedUnits, 100-costUnits)
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
@@ -43,19 +44,22 @@ func (shard *Shard) addDuplicatePolicies(index patient.Index, policyIDs []uint32
 	}
 }
 
-// computeDuplicateFloorUnits returns the highest floor of the policies of a kept token's duplicates, or zero. Their units are
-// at other orders, so each floor is a share of the capacity that the merge has left to the person.
-func (shard *Shard) computeDuplicateFloorUnits(index patient.Index, floorBillionths []uint64) uint64 {
-	var maxBillionths uint64
-	for policyID, billionths := range floorBillionths[:min(len(floorBillionths), MaxPolicyCount)] {
-		if kept := shard.keptByDuplicatePolicy[uint8(policyID)]; kept != nil && kept.Contains(index) {
-			maxBillionths = max(maxBillionths, billionths)
+// computeFloorUnits returns what a patient must keep after command. For a kept token with a duplicate under another policy, that is
+// the highest floor of its policies, as a share of the capacity that the merge has left to the person.
+func (shard *Shard) computeFloorUnits(index patient.Index, command *statev1.Reserve) uint64 {
+	policyID := int(shard.policyIDs[patient.GetSlot(index)])
+	maxBillionths, isMerged := accounting.GetUnits(command.FloorBillionths, policyID), false
+	if len(command.FloorBillionths) > 0 {
+		for duplicatePolicyID, kept := range shard.keptByDuplicatePolicy {
+			if kept.Contains(index) {
+				maxBillionths, isMerged = max(maxBillionths, accounting.GetUnits(command.FloorBillionths, int(duplicatePolicyID))), true
+			}
 		}
 	}
-	if maxBillionths == 0 {
-		return 0
+	if !isMerged {
+		return accounting.GetUnits(command.FloorUnits, policyID)
 	}
-	capacityUnits := shard.policies[shard.policyIDs[patient.GetSlot(index)]].CapacityUnits
+	capacityUnits := shard.policies[policyID].CapacityUnits
 	return accounting.ScaleUnits(capacityUnits-min(capacityUnits, shard.readPriorSpend(index).Merge.GetWithheldUnits()), maxBillionths)
 }
 

@@ -371,7 +371,7 @@ func openHost(
 		AddHeaders:        placements.SetLedgerHeader,
 		Logger:            logger,
 		GetClusterVersion: placements.GetClusterVersion,
-		HasRefusedSince:   func(startTime time.Time) bool { return len(controller.ListShedWorkSince(startTime)) > 0 },
+		HasRefusedSince:   controller.HasRefusedLoadSince,
 		IsQuorumDistant:   controller.IsQuorumDistant,
 		SameBootDirectory: configuration.Ledger.SameBootDirectory,
 	})

@@ -59,6 +59,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Large rounds on the ledger: passes, pauses and memory](large-rounds.md)
 - [The ledger's small calls](small-calls.md)
 - [The ledger's profile under the consortium's load](ledger-profile.md)
+- [One profile of the whole service, and paired processes](whole-system-profile.md)
 - [Adding decision groups to a running ledger](added-decision-groups.md)
 - [The tail latency of direct transactions](tail-latency.md)
 - [Where slow transactions wait](transaction-tails.md)

@@ -114,27 +114,32 @@ func TestConcurrentCommandsShareEntries(t *testing.T) {
 	const commandCount = 500
 	runOnFakeClock(t, 3, replication.Limits{}, func(t *testing.T, cluster *testCluster) {
 		leaderID := cluster.waitForLeader()
-		firstIndex := cluster.getStatus(leaderID).LastIndex
 		for _, node := range cluster.nodes {
 			node.sendDelay.Store(int64(50 * time.Millisecond))
 		}
-		var writers sync.WaitGroup
-		for index := range commandCount {
-			writers.Go(func() {
-				if _, err := cluster.getHost(leaderID).Propose(
-					t.Context(), testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)),
-				); err != nil {
-					t.Error(err)
+		// A burst has unordered callers, for the race detector, and many commands in one pass of the loop. Afterwards each
+		// command arrives in its own pass, which is the worst case for sharing.
+		for phase, isBurst := range []bool{true, false} {
+			firstIndex := cluster.getStatus(leaderID).LastIndex
+			var writers sync.WaitGroup
+			for index := phase * commandCount; index < (phase+1)*commandCount; index++ {
+				writers.Go(func() {
+					if _, err := cluster.getHost(leaderID).Propose(
+						t.Context(), testGroup, fmt.Appendf(nil, "%d=%s", index, formatValue(index)),
+					); err != nil {
+						t.Error(err)
+					}
+				})
+				if !isBurst {
+					synctest.Wait()
 				}
-			})
-			// Each command arrives in its own pass of the loop, which is the worst case for sharing.
-			synctest.Wait()
+			}
+			writers.Wait()
+			if entryCount := cluster.getStatus(leaderID).LastIndex - firstIndex; entryCount > commandCount/5 {
+				t.Errorf("%d commands took %d entries, with isBurst %t", commandCount, entryCount, isBurst)
+			}
 		}
-		writers.Wait()
-		if entryCount := cluster.getStatus(leaderID).LastIndex - firstIndex; entryCount > commandCount/5 {
-			t.Errorf("%d commands took %d entries", commandCount, entryCount)
-		}
-		cluster.checkKeys(commandCount)
+		cluster.checkKeys(2 * commandCount)
 	})
 }
 

@@ -32,3 +32,13 @@ which removes the wake-ups between them. The training time still runs on the wal
 
 The ledger's three tests of a clean stop add 30 s to its timeouts, and so no longer showed that the real ones suffice. `TestCleanStopEndsWithinTheLedgersTimeouts` shows that on the fake clock. It fails if either
 timeout is cut below what the protocol needs, and if the announcement takes 2 s longer.
+
+## A second reader's seeded defects
+
+| Seeded defect | Version 4's test | Now |
+| --- | --- | --- |
+| A data race in `Propose`, or a loop that drops the 17th event of a pass | Fails | Passed while `synctest.Wait` ordered every command. `TestConcurrentCommandsShareEntries` now starts with a burst, and fails. |
+| The loop panics during a log write of over 40 ms | Fails | Passes, because no sync is slow in a bubble. `TestGroupOfSlowReplicasElectsAndKeepsLeader` fails. |
+| The daemon sleeps 5 ms whenever its socket is empty | Fails | `TestDaemon` passes, because its requests arrive in one write. |
+
+A fake clock counts no CPU time, so `TestLargeValuesReachEmptyReplica` also passes if a large command spins for over 10 s. A stall of 2 s during the training time still fails `TestDaemon`.

@@ -11,6 +11,7 @@ the log's length is linearizable. The generator polls each length every 500 ms, 
 - A transaction without a decision at the end is a violation, also if it is only unreadable, which version 4 left unchecked. It excuses no charge.
 - A reservation that is not seen to end in time is a violation if it was undecided within one poll's gap of the limit, which includes every late end that version 4 reported from prompt polls.
 - Version 4 also reported a transaction whose poll had only waited in the queue, or that the ledger never opened. Those were false alarms, and now pass on evidence.
+- The log excuses only a poll that waited in the queue. A second model reviewer built a ledger whose `GetTransaction` fails for every expired transaction, which passed. That is now a violation.
 - A log that shrinks, or has two decisions of one transaction, fails the run.
 
 **Rejected.** More parallel polls would add load exactly while a group recovers. A decision time in the record would change the hash chain's format for the sake of a test.

@@ -156,3 +156,24 @@ func TestQueuedPollRecordsItsSendTime(t *testing.T) {
 		})
 	}
 }
+
+func (stubLedger) GetTransaction(context.Context, *pomonav1.GetTransactionRequest) (*pomonav1.GetTransactionResponse, error) {
+	return nil, errOverloaded
+}
+
+func TestFinalPollFailsTheRunUnlessItOnlyWaitedInTheQueue(t *testing.T) {
+	for queueDelay, expectedFailureCount := range map[time.Duration]int{0: 1, 2 * settleTimeout: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			polled := &transaction{
+				generator: newStubStudy(stubLedger{}).generator, pollSemaphore: make(chan struct{}, 1),
+				owner: &client.Ledger{LedgerServiceClient: stubLedger{}}, pollErr: errOverloaded,
+			}
+			polled.pollSemaphore <- struct{}{}
+			time.AfterFunc(queueDelay, func() { <-polled.pollSemaphore })
+			polled.readFinalDecision(t.Context())
+			if failures := polled.generator.failures; len(failures) != expectedFailureCount {
+				t.Errorf("with queueDelay %v, the failures are %q, expected %d", queueDelay, failures, expectedFailureCount)
+			}
+		})
+	}
+}

@@ -55,6 +55,8 @@ type transaction struct {
 	key       string
 	// pollSemaphore belongs to the key's decision group.
 	pollSemaphore chan struct{}
+	// pollErr is the error of the last poll that ended before its context.
+	pollErr error
 	// requests holds each request sent so far, for a replay.
 	requests []func(context.Context) (*pomonav1.Outcome, error)
 }
@@ -113,11 +115,19 @@ func (transaction *transaction) runTransaction(ctx context.Context, plan populat
 		return
 	}
 	transaction.waitForDecision(ctx)
-	// The audit log has every decision, but only this shows that a transaction is still undecided, or was never opened.
 	if transaction.DecisionTime == 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		finalCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
-		defer cancel()
-		transaction.waitForDecision(finalCtx)
+		transaction.readFinalDecision(context.WithoutCancel(ctx))
+	}
+}
+
+// readFinalDecision polls after the run. The audit log has every decision, but only this shows that a transaction is still
+// undecided, was never opened, or is unreadable for its owner.
+func (transaction *transaction) readFinalDecision(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	transaction.pollErr = nil
+	if transaction.waitForDecision(ctx); transaction.DecisionTime == 0 && transaction.pollErr != nil {
+		transaction.generator.addFailure("GetTransaction of %s fails after the run: %v", transaction.key, transaction.pollErr)
 	}
 }
 
@@ -213,6 +223,7 @@ func (transaction *transaction) waitForDecision(ctx context.Context) {
 		if transaction.DecisionTime != 0 || ctx.Err() != nil {
 			return
 		}
+		transaction.pollErr = err
 		_ = transport.Sleep(ctx, retryDelay) // The next iteration tests ctx.
 	}
 }

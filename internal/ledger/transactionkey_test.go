@@ -56,7 +56,7 @@ func TestKeyWithAnotherHospitalsTokenIsRedacted(t *testing.T) {
 	records = slices.DeleteFunc(records, func(encoded []byte) bool {
 		var record pomonav1.AuditRecord
 		testutil.RequireNoError(t, proto.Unmarshal(encoded, &record))
-		return restorerecord.IsProjectChange(record.Outcome)
+		return restorerecord.IsProjectChange(record.Outcome) && !strings.Contains(string(encoded), key)
 	})
 	if len(records) != 1 || strings.Contains(string(records[0]), key) {
 		t.Errorf("records are %q, expected one without the token", records)

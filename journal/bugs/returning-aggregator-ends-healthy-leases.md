@@ -9,4 +9,4 @@
   Counting the 600 ms from the last renewal would save 0.3 s, but after an election every lease is that old.
 - **Cost:** A killed aggregator's studies move about 1 s later. Their attempts now have the reason "the aggregator's lease expired".
 - **Tests:** `TestReportedLeaseEndsOnlyWithoutARenewal`, and the cases "loss of the own network" and "no file descriptor" of `TestPeerCountsAsStoppedOnlyWhenARefusalFollowsAConnection`.
-  `TestClosedPortEndsALeaseBeforeItExpires` asserted the bug, and is now `TestClosedPortIsReportedToTheLedger`.
+  `TestClosedPortEndsALeaseBeforeItExpires` asserted the bug, and is now `TestClosedPortIsReportedToTheLedger` and `TestReportOfAStoppedPeerEndsItsAttemptBeforeItsLeaseExpires`.

@@ -504,6 +504,15 @@ def test_contiguous_copies_a_column_major_record(convert, vectorize):
     assert study.is_batched.all() == (vectorize and convert is torch.Tensor.contiguous)
 
 
+def test_contiguous_copies_a_column_major_record_whose_example_is_column_major():
+    def compute_loss(model, rows):
+        shifted = rows.contiguous()
+        shifted -= 1
+        return (model(shifted) + model(rows)).square().mean()
+
+    check_study(nn.Linear(3, 1), [torch.rand(3, 4).T for _ in range(5)], compute_loss, [torch.rand(3, 4).T], 100)
+
+
 @pytest.mark.parametrize("vectorize", [True, False])
 def test_view_that_the_examples_accept_fails_for_no_strides(vectorize):
     def compute_loss(model, rows):

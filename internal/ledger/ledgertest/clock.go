@@ -38,3 +38,10 @@ func (clock *Clock) PauseTime() (resumeTime func()) {
 		}
 	})
 }
+
+// AdvanceTime adds duration to the time, also while it is paused.
+func (clock *Clock) AdvanceTime(duration time.Duration) {
+	clock.mutex.Lock()
+	defer clock.mutex.Unlock()
+	clock.pausedDuration -= duration
+}

@@ -76,7 +76,7 @@ func TestPageInBrowser(t *testing.T) {
 		"#servers .role": "ledger in " + hostileText + ", leads 2 of 2", "#studies td:nth-child(4)": "70 of 1,000",
 		"#groups td:nth-child(3)": "1" + "2 · lag 7" + "3 down", "#allowance .good": "14,000,000 patients", "#allowance td:nth-child(3)": "not reached",
 		"#studies td:nth-child(5)": "0.000007", "#studies td:nth-child(6)": "0.0001", "#studies .empty": "952 more. Narrow the filter to see them.",
-		"#projects tbody tr": hostileText + hostileText + "152" + "0.1" + "0.0152" + "0.1",
+		"#projects tbody tr": hostileText + hostileText + "152" + "0.2" + "0.0152" + "0.1",
 		"#queue tbody tr":    hostileText + "-1150" + hostileText + "1" + "0.0001" + "in 3 hours",
 		"#allowance .empty":  "The open studies' grants can still charge one patient 0.0142 of an allowance. Up to 280,000 patients have less left.",
 		"#overhead .active":  "● 99th percentile 80 ms", "#readiness": "Ready",

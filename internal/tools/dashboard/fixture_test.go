@@ -178,7 +178,7 @@ func makeFakeEvaluation(round uint64) *pomonav1.Evaluation {
 func (ledger *fakeLedger) ListProjects(ctx context.Context, _ *pomonav1.ListProjectsRequest) (*pomonav1.ListProjectsResponse, error) {
 	response := &pomonav1.ListProjectsResponse{
 		Projects: []*pomonav1.Project{{
-			Name: ledger.text, Owners: []string{ledger.text}, SpentUnits: []uint64{fakeCapacityUnits / 10},
+			Name: ledger.text, Owners: []string{ledger.text}, SpentUnits: []uint64{fakeCapacityUnits / 5},
 			GrantedUnits: []uint64{uint64(ledger.studyCount+ledger.queuedCount) * fakeGrantUnits}, RemainingUnits: []uint64{fakeCapacityUnits / 10},
 		}},
 		Pools: []*pomonav1.Pool{{AvailableUnits: fakeGrantUnits / 2}},

@@ -82,7 +82,7 @@ func (ledger reportingLedger) RenewLease(ctx context.Context, request *pomonav1.
 	return response, err
 }
 
-// TestReportedLeaseEndsOnlyWithoutARenewal, of the decision group, has the report's effect.
+// TestReportOfAStoppedPeerEndsItsAttemptBeforeItsLeaseExpires, of the ledger, has the report's effect.
 func TestClosedPortIsReportedToTheLedger(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -270,9 +270,9 @@ func TestLateVectorJoinsTheLastSumOnASlowLink(t *testing.T) {
 			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
 			current.admitClients(2, uploadWindow)
 			var sender *member
-			for _, uploadTimeLeft := range []time.Duration{6 * time.Second, secondUploadTimeLeft} {
+			for index, uploadTimeLeft := range []time.Duration{6 * time.Second, secondUploadTimeLeft} {
 				time.Sleep(time.Until(current.uploadDeadline) - uploadTimeLeft)
-				sender = &member{}
+				sender = &member{clientIndex: uint32(index)}
 				testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth)))
 			}
 			<-sender.sum.done

@@ -10,3 +10,4 @@
 - **Cost:** A broken evaluator at a small hospital is stopped later. Its patients lower the accuracy meanwhile, which `clamped_loss_fraction` shows.
 - **Limits:** An agent of version 4 still omits such a patient. A failure that the Go library reports has no groups. The one unfinished patient of an upload is in no figure.
 - **Tests:** `test_class_label_out_of_range_is_evaluated`, `TestPatientsEffectDependsOnlyOnTheirOwnOutcome`, `TestFailedEvaluationIsWithinTheCharge` and `TestFailedPatientLeavesSensitivityForTheCountOfFailures`.
+- **A regression of the fix:** Version 4's package reports skipped patients with `add_failed`, so a model tester's evaluation of half of the patients had an accuracy of 0.50 for 1.00. With `protocol_version` 2 an evaluation now skips them, and they no longer count toward leaving the study. `TestFailedPatientOfTheSecondProtocolIsInNoEvaluation` shows it.

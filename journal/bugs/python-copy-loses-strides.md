@@ -10,3 +10,4 @@
   for a patient with such strides is repeated with contiguous tensors, as before.
 - **Cost:** One more plan at the start for each further pattern of strides, and nothing in a batched round. A patient with such strides who is computed alone and raises takes two calls.
 - **Tests:** `test_contiguous_copies_a_column_major_record` and `test_view_that_the_examples_accept_fails_for_no_strides`.
+- **A regression of the fix:** A model tester found that a stride of 0 sorted as the innermost dimension, so a result computed from an expanded tensor was column-major. The order now comes from `empty_like`. `test_result_of_an_expanded_record_is_row_major` shows it.

@@ -514,6 +514,17 @@ def test_contiguous_copies_a_column_major_record_whose_example_is_column_major()
 
 
 @pytest.mark.parametrize("vectorize", [True, False])
+def test_result_of_an_expanded_record_is_row_major(vectorize):
+    def compute_loss(model, rows):
+        doubled = rows * 2
+        doubled.contiguous().sub_(1)
+        return model(doubled).square().mean()
+
+    patients = [torch.rand(1, 3).expand(4, 3), torch.rand(4, 1).expand(4, 3)]
+    check_study(nn.Linear(3, 1), patients, compute_loss, [torch.rand(4, 3)], 100, vectorize=vectorize)
+
+
+@pytest.mark.parametrize("vectorize", [True, False])
 def test_view_that_the_examples_accept_fails_for_no_strides(vectorize):
     def compute_loss(model, rows):
         return model(rows.view(-1)).square().sum()

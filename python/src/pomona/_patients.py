@@ -45,7 +45,10 @@ def find_strides(tensor: torch.Tensor) -> Strides:
     if not _is_dense_tensor(tensor) or tensor.is_quantized or tensor.is_contiguous():
         return None
     strides, extent, own_extent = [1] * tensor.ndim, 1, 1
-    for own_stride, dimension in sorted((stride, index) for index, stride in enumerate(tensor.stride())):
+    # This is the order of an operation's result, in which an expanded dimension is not the innermost.
+    result_strides = torch.empty_like(tensor, device="meta").stride()
+    for dimension in sorted(range(tensor.ndim), key=result_strides.__getitem__):
+        own_stride = tensor.stride(dimension)
         if (size := tensor.shape[dimension]) > 1:
             strides[dimension] = extent + (own_stride != own_extent)
             extent, own_extent = strides[dimension] * size, own_stride * size

@@ -22,6 +22,9 @@ func (session *session) addToUpdate(request *request) error {
 		return update.AddGradient(session.placeholders.convertToIndex(request.Patient), gradient)
 	case request.Operation == "add_clipped_sum" && !isEvaluation:
 		return session.addClippedSum(request)
+	case request.Operation == "add_failed" && isEvaluation && session.protocolVersion < protocolVersion:
+		// Without add_skipped, a program also reports so the patients whom it leaves out on purpose.
+		return session.reportPatients(request.payload, update.OmitPatients)
 	case request.Operation == "add_failed":
 		return session.reportPatients(request.payload, update.AddFailures)
 	case request.Operation == "add_non_finite":

@@ -32,11 +32,12 @@ type session struct {
 	program      *program
 	cohortValues []client.PatientIndex
 
-	// study is set by "open", participant by "start", and offer from "next" until "finish".
-	approved    approval.Record
-	study       *client.Study
-	participant *participant
-	offer       *offer
+	// study and protocolVersion are set by "open", participant by "start", and offer from "next" until "finish".
+	approved        approval.Record
+	protocolVersion int
+	study           *client.Study
+	participant     *participant
+	offer           *offer
 }
 
 // serveSession takes a nil program for a connection to the agent's own socket.
@@ -184,7 +185,7 @@ func (session *session) openStudy(request *request) (response, error) {
 		slog.Warn("the program has an earlier protocol_version: upgrade the Python package, whose version 4 lets one patient change how others count",
 			"study", approved.Study, "protocol_version", request.ProtocolVersion)
 	}
-	session.approved, session.study = approved, study
+	session.approved, session.study, session.protocolVersion = approved, study, request.ProtocolVersion
 
 	spec := study.GetSpec()
 	header := describeSpec(spec)

@@ -47,7 +47,7 @@ A model tester who had not written the change broke both conditions in its first
 | One stall of 15 s made `Run` leave the study for good, where it had cost one round | The limit of five failed attempts relied on each lasting `upload_timeout`, and now meant 13 s. A stall of 8 s also raised the default training time twice. | The whole window after a dropout. Declaring nothing there would still lose a second round, and counting one failure in each `upload_timeout` would lose five. Always postponing after a dropout would give up the gain for every late trainer. `TestAttemptRightAfterADropoutHasTheWholeWindow` |
 | A client that repeated its join after 3 s was dropped in 3 of 3 rounds | The server counted from the admission, and the client from the response | The server counts from each response. A join that it never answers leaves the full wait. `TestClientIsOverdueOnlyWhileSilent` |
 | A pause of the aggregator that ended within 156 ms after a due time dropped a client in 7 of 12 rounds | Only the last timer's lateness was checked | Five checks. `TestPauseOfTheServerRepeatsTheGracePeriod` |
-| On a link where a sum takes half the window, a pause of 1 s dropped a client in 2 of 3 tries | The relay forwarded without it, and no second sum could arrive | It forwards early only if twice its margin is left. `TestSumOmitsAnOverdueClientOnlyIfASecondSumFits` |
+| On a link where a sum takes half the window, a pause of 1 s dropped a client in 2 of 3 tries | The relay forwarded without it, and no second sum could arrive | It forwards early only if that sum can arrive before the margin begins. Requiring twice the margin instead delayed 17% of the full-size rounds by 1 to 6 s, each for one relay whose last sum had been slow. `TestSumOmitsAnOverdueClientOnlyIfASecondSumFits` |
 | On one processor, an early postponement arrived after 1 ms without a slow patient, and after 11 ms with one | It was only started before the trainer | Training starts after its answer, or after an eighth of the time left. `TestPostponementEndsBeforeTrainingStarts` |
 
 A new delay of 1.5 s on a link also drops a client, once, which is the case that remains. Pauses of 1 s, resets, slow syncs, links of 1 Mbit/s, the relays' faults and version 4's agents, relays and aggregators lost nobody.

@@ -148,11 +148,15 @@ func (estimator *marginEstimator) getMinForwardTime() time.Duration {
 	return cmp.Or(estimator.acceptedTime*3/4, estimator.downloadTime)
 }
 
-func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time.Duration {
+// getMaxForwardTime returns the decayed maximum of the recent sums' times, or else that of the download.
+func (estimator *marginEstimator) getMaxForwardTime() time.Duration {
 	estimator.mutex.Lock()
 	defer estimator.mutex.Unlock()
-	forwardTime := cmp.Or(estimator.forwardTime, estimator.downloadTime)
-	return min(uploadWindow/2, max(marginFactor*forwardTime, minMargin, uploadWindow/minMarginDivisor))
+	return cmp.Or(estimator.forwardTime, estimator.downloadTime)
+}
+
+func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time.Duration {
+	return min(uploadWindow/2, max(marginFactor*estimator.getMaxForwardTime(), minMargin, uploadWindow/minMarginDivisor))
 }
 
 // scheduleFlush runs at the first vector, when the model's download has ended. It requires mutex.
@@ -288,8 +292,8 @@ func (attempt *attempt) forwardIfDue() {
 		return
 	}
 	expectedCount, overdueCount := attempt.uploads.CountClients()
-	// An overdue client may still upload, so its own sum must have a whole margin after this one's.
-	hasTimeForTwoSums := time.Until(attempt.flushTime) >= attempt.uploadDeadline.Sub(attempt.flushTime)
+	// An overdue client may still upload, so this sum must have arrived by flushTime, when that client's would leave.
+	hasTimeForTwoSums := time.Until(attempt.flushTime) >= attempt.study.margin.getMaxForwardTime()
 	isComplete := expectedCount == 0 && attempt.joiningCount == 0 && (overdueCount == 0 || hasTimeForTwoSums)
 	if !isComplete && !attempt.isSuperseded && open.shareBytes < flushShareBytes {
 		if time.Now().Before(attempt.flushTime) {

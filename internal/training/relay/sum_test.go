@@ -136,8 +136,8 @@ func TestSumsOnASlowLinkArriveBeforeTheFallback(t *testing.T) {
 }
 
 func TestSumOmitsAnOverdueClientOnlyIfASecondSumFits(t *testing.T) {
-	const uploadWindow, dueDelay = 16 * time.Second, 2 * time.Second
-	for linkTime, expectedDelay := range map[time.Duration]time.Duration{time.Second: dueDelay, 2 * time.Second: uploadWindow / 2} {
+	const uploadWindow, dueDelay = 16 * time.Second, 5500 * time.Millisecond
+	for linkTime, expectedDelay := range map[time.Duration]time.Duration{2 * time.Second: dueDelay, 3 * time.Second: uploadWindow / 2} {
 		synctest.Test(t, func(t *testing.T) {
 			study := &study{relay: &relay{
 				lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(linkTime)}, sumMemory: semaphore.NewWeighted(100),

@@ -10,13 +10,14 @@ import (
 func TestScrubPauseFollowsItsReadsAndNotItsStalls(t *testing.T) {
 	const interval = 2 * time.Second
 	for name, testCase := range map[string]struct {
-		objectCount              int
+		objectCount, sizeBytes   int
 		stallTime, expectedPause time.Duration
 	}{
-		"no object":               {0, 0, interval},
-		"four objects":            {4, 0, 40 * time.Second},
-		"stalled":                 {4, time.Hour, 42 * time.Second},
-		"stalled before any read": {0, time.Hour, interval},
+		"no object":               {0, 0, 0, interval},
+		"four objects":            {4, scrubBytesPerSecond, 0, 40 * time.Second},
+		"stalled":                 {4, scrubBytesPerSecond, time.Hour, 42 * time.Second},
+		"stalled before any read": {0, 0, time.Hour, interval},
+		"stalled, small objects":  {256, scrubBytesPerSecond / 512, 8 * time.Second, 25 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -29,7 +30,7 @@ func TestScrubPauseFollowsItsReadsAndNotItsStalls(t *testing.T) {
 				}
 				time.Sleep(testCase.stallTime)
 				for range testCase.objectCount {
-					afterRead(scrubBytesPerSecond)
+					afterRead(testCase.sizeBytes)
 				}
 				endTime = time.Now()
 			})

@@ -35,35 +35,41 @@ type knownPlacement struct {
 	epoch string
 	// source names it in an error.
 	source string
-	// archivedIndexes has the marks of a stopped node's data directory, by group ID.
+	// archivedIndexes has the marks of a data directory, by group ID.
 	archivedIndexes map[uint32]uint64
 }
 
-// findKnownPlacements returns that of the configured node's data directory, and those of the running nodes of epoch.
-// configuration may be nil, or of any role.
-func findKnownPlacements(ctx context.Context, configuration *config.Config, epoch string) (known []knownPlacement) {
+func (known knownPlacement) hasMark() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(known.archivedIndexes)), func(index uint64) bool { return index > 0 })
+}
+
+// findKnownPlacements returns that of the configured node's data directory, and those of the running nodes of the view's epoch.
+// configuration may be nil, or of any role. The archive's log must be read afterwards, because a running ledger's marks rise.
+func findKnownPlacements(ctx context.Context, configuration *config.Config, view *epochView) (known []knownPlacement) {
 	if configuration == nil || configuration.Ledger == nil {
 		return nil
 	}
-	nodes, isRunning := ledger.ListKnownNodes(configuration), false
-	for index, fetched := range (keyspaceexport.Client{Dialer: configuration.NewDialer(), RestoreID: epoch}).FetchPlacements(ctx, nodes) {
-		isRunning = isRunning || fetched != nil && nodes[index].Id == configuration.Ledger.NodeID
+	nodes := ledger.ListKnownNodes(configuration)
+	for index, fetched := range (keyspaceexport.Client{Dialer: configuration.NewDialer(), RestoreID: view.Epoch}).FetchPlacements(ctx, nodes) {
 		// A running ledger is about to write the record of a pending change.
 		if change := fetched.GetArchive().GetChange(); fetched.GetLedgerId() != 0 && (change == nil || change.Error != "") {
-			known = append(known, knownPlacement{Placement: fetched, epoch: epoch, source: fmt.Sprintf("the running node %d", nodes[index].Id)})
+			known = append(known, knownPlacement{Placement: fetched, epoch: view.Epoch, source: fmt.Sprintf("the running node %d", nodes[index].Id)})
 		}
 	}
 	cached, restoreID := ledger.ReadKnownPlacement(configuration)
-	if cached.GetLedgerId() == 0 {
-		return known
-	}
 	stored := knownPlacement{Placement: cached, epoch: restoreID, source: "data_directory " + configuration.Server.DataDirectory}
-	// A running ledger states its marks in its next segment.
-	if restoreID == epoch && !isRunning {
+	if restoreID >= view.Epoch {
 		var err error
 		if stored.archivedIndexes, err = ledger.ReadArchivedIndexes(configuration); err != nil {
 			slog.Warn("the archive is compared only with the readable part of data_directory", "error", err)
 		}
+	}
+	if cached.GetLedgerId() == 0 {
+		if !stored.hasMark() {
+			return known
+		}
+		// The placement cache is missing or damaged. Assuming the archive's ledger can only cause a refusal.
+		stored.Placement = &statev1.Placement{LedgerId: view.record.LedgerId}
 	}
 	return append([]knownPlacement{stored}, known...)
 }
@@ -74,7 +80,7 @@ func (origin *Origin) findServedEpoch(ctx context.Context, configuration *config
 	if err != nil {
 		return nil, err
 	}
-	if origin.knownPlacements = findKnownPlacements(ctx, configuration, view.Epoch); len(origin.knownPlacements) == 0 {
+	if origin.knownPlacements = findKnownPlacements(ctx, configuration, view); len(origin.knownPlacements) == 0 {
 		return view, nil
 	}
 	// The ledger may have changed its locations since the first view.
@@ -85,12 +91,12 @@ func (origin *Origin) findServedEpoch(ctx context.Context, configuration *config
 func (view *epochView) comparePlacement(known knownPlacement) {
 	settings, recorded := known.GetArchive(), view.record.GetSettings()
 	switch {
-	case known.GetLedgerId() != view.record.LedgerId || settings.GetVersion() == 0 || known.epoch < view.Epoch:
+	case known.GetLedgerId() != view.record.LedgerId || settings.GetVersion() == 0 && !known.hasMark() || known.epoch < view.Epoch:
 		return
 	case known.epoch > view.Epoch:
 		view.missing = append(view.missing, fmt.Errorf("%s belongs to the later restore %s, of which the archive has nothing", known.source, known.epoch))
 		return
-	case settings.Version <= recorded.GetVersion():
+	case settings.GetVersion() <= recorded.GetVersion():
 		return
 	}
 	for _, listed := range settings.Locations {

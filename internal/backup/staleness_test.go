@@ -14,6 +14,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger"
 	"github.com/pomona-consortium/pomona/internal/ledger/keyspaceexport"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
@@ -92,16 +93,21 @@ func TestNodesAndDisksRevealAReplacedLocation(t *testing.T) {
 	testutil.Must(cluster.prepareRestore("--repository", successor))
 }
 
-// waitForShardMarks waits until each shard of node 1 has a mark for all its commands.
-func (cluster *fixture) waitForShardMarks() {
-	exporter := keyspaceexport.Client{Dialer: clustertest.LoadConfig(cluster.t, cluster.Cluster, "ledger-1").NewDialer(), ReportNodeTime: func(time.Time) {}}
-	node := &pomonav1.LedgerNode{Id: 1, Address: cluster.LedgerNodes[0].Address}
+// waitForShardMarks waits until each shard's leader has a mark for all its commands, and returns the marks by group ID.
+func (cluster *fixture) waitForShardMarks() map[uint32]uint64 {
+	configuration, archivedIndexes := clustertest.LoadConfig(cluster.t, cluster.Cluster, "ledger-1"), map[uint32]uint64{}
+	exporter := keyspaceexport.Client{Dialer: configuration.NewDialer(), ReportNodeTime: func(time.Time) {}}
 	for shard := range uint32(singleNodeTopology.ShardCount) {
+		id := sharding.MakeShardID(shard)
 		testutil.WaitUntil(cluster.t, "the shard's last entry is its mark", func() bool {
-			lastPage, err := exporter.FetchKeySpace(cluster.t.Context(), node, sharding.MakeShardID(shard), func(*statev1.KeyValuePair) error { return nil })
-			return err == nil && lastPage.ArchivedIndex+1 >= lastPage.LogIndex
+			return slices.ContainsFunc(ledger.ListKnownNodes(configuration), func(node *pomonav1.LedgerNode) bool {
+				lastPage, err := exporter.FetchKeySpace(cluster.t.Context(), node, id, func(*statev1.KeyValuePair) error { return nil })
+				archivedIndexes[uint32(id)] = lastPage.GetArchivedIndex()
+				return err == nil && lastPage.ArchivedIndex+1 >= lastPage.LogIndex
+			})
 		})
 	}
+	return archivedIndexes
 }
 
 func TestDiskOrBackupRevealsARecentOlderCopy(t *testing.T) {
@@ -138,6 +144,45 @@ func TestDiskOrBackupRevealsARecentOlderCopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRunningNodeWithoutQuorumRevealsAnOlderCopy(t *testing.T) {
+	t.Parallel()
+	location, olderCopy, topology := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "copy"), singleNodeTopology
+	topology.LedgerNodeCount = 3
+	cluster := startFixture(t, topology, location)
+	cluster.waitForCompleteArchive()
+	cluster.killProcesses(cluster.LedgerNodes...)
+	testutil.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-Rp", location, olderCopy).Run())
+	cluster.startProcesses(cluster.LedgerNodes...)
+	cluster.waitForRecovery()
+	cluster.enrollTokens("standard", makeTokens("patient", 1))
+	configuration := clustertest.LoadConfig(t, cluster.Cluster, "ledger-1")
+	for groupID, archivedIndex := range cluster.waitForShardMarks() {
+		testutil.WaitUntil(t, "the disk of node 1 has the shard's mark", func() bool {
+			indexes, _ := ledger.ReadArchivedIndexes(configuration)
+			return indexes[groupID] >= archivedIndex
+		})
+	}
+	testutil.Must(cluster.runCommand("ledger-1", "backup", "verify"))
+	cluster.killProcesses(cluster.LedgerNodes...)
+	testutil.RequireNoError(t, os.RemoveAll(location))
+	testutil.RequireNoError(t, os.Rename(olderCopy, location))
+	cluster.startProcesses(cluster.LedgerNodes[0])
+	testutil.WaitUntil(t, "node 1 answers", func() bool {
+		nodes := []*pomonav1.LedgerNode{{Id: 1, Address: cluster.LedgerNodes[0].Address}}
+		return keyspaceexport.Client{Dialer: configuration.NewDialer()}.FetchPlacements(t.Context(), nodes)[0] != nil
+	})
+
+	_, err := cluster.runCommand("ledger-1", "backup", "verify")
+	testutil.RequireErrorText(t, err, "They are older copies")
+	_, err = cluster.prepareRestore("--fence-running-ledger")
+	testutil.RequireErrorText(t, err, "They are older copies")
+
+	cluster.killProcesses(cluster.LedgerNodes[0])
+	testutil.RequireNoError(t, os.Remove(filepath.Join(configuration.Server.DataDirectory, "placement.cache")))
+	_, err = cluster.prepareRestore()
+	testutil.RequireErrorText(t, err, "They are older copies")
 }
 
 // During an outage of the archive, a withdrawal is committed, and not acknowledged.

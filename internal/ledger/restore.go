@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -74,7 +76,11 @@ func ReadKnownPlacement(configuration *config.Config) (cached *statev1.Placement
 	return openPlacementCache(configuration, slog.Default()).GetPlacement(), cmp.Or(string(stored), configuration.Ledger.RestoreID)
 }
 
-// ReadArchivedIndexes is [replication.ReadArchivedIndexes] for the configured node, which must not be running.
+// ReadArchivedIndexes is [replication.ReadArchivedIndexes] for the configured node, which may be running. A directory that
+// is absent or unused has no marks.
 func ReadArchivedIndexes(configuration *config.Config) (map[uint32]uint64, error) {
+	if _, err := os.Stat(filepath.Join(configuration.Server.DataDirectory, layoutFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	return replication.ReadArchivedIndexes(vfs.Default, configuration.Server.DataDirectory)
 }

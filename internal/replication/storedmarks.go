@@ -19,10 +19,13 @@ import (
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 )
 
-// ReadArchivedIndexes returns, by group ID, the index of the highest archive mark in the data directory of a stopped
+// ReadArchivedIndexes returns, by group ID, the index of the highest archive mark in the data directory of a
 // node, which it does not modify. A leader proposes a mark only after the archive has its entries, so an uncommitted one
 // counts too. If a part of the directory is damaged, the error comes with the marks of the rest.
+//
+// The node may be running. A read then fails if the node deletes or reuses a file meanwhile, so each part has maxAttemptCount attempts.
 func ReadArchivedIndexes(fileSystem vfs.FS, path string) (map[uint32]uint64, error) {
+	const maxAttemptCount = 3
 	readOnly := pebbledisk.ReadOnlyFileSystem{FS: fileSystem}
 	// After a failure, Pebble's goroutine may outlive this call.
 	var mutex sync.Mutex
@@ -32,7 +35,19 @@ func ReadArchivedIndexes(fileSystem vfs.FS, path string) (map[uint32]uint64, err
 		defer mutex.Unlock()
 		indexes[groupID] = max(indexes[groupID], index)
 	}
-	err := errors.Join(visitLoggedMarks(blockfile.Open(readOnly, path), recordMark), visitCheckpointMarks(readOnly, path, recordMark))
+	retryRead := func(read func() error) (err error) {
+		for range maxAttemptCount {
+			if err = read(); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	// The log is first, because a mark leaves it only after a checkpoint has the mark.
+	err := errors.Join(
+		retryRead(func() error { return visitLoggedMarks(blockfile.Open(readOnly, path), recordMark) }),
+		retryRead(func() error { return visitCheckpointMarks(readOnly, path, recordMark) }),
+	)
 	mutex.Lock()
 	defer mutex.Unlock()
 	return maps.Clone(indexes), err

@@ -22,7 +22,7 @@ That alone would drop clients that are counted today. Each of these has one answ
 | Its vector is in a relay's sum, or its relay has failed | Only the relay's report makes a relayed client overdue. A silent relay leaves the full wait. |
 | It has repeated its join | The server counts from each response |
 | The server was paused, and has not read the request | A timer fires five times in the grace period, and starts that again if it is late |
-| Its trainer stalls for several short rounds | The attempt right after a dropout gives it the whole window |
+| Its trainer stalls for several short rounds | It declares nothing in the attempt right after a dropout, and does not count a failure there |
 | A network fault has silenced many | Uploads close early only without one client or a tenth, and only if the round passes. After one refusal the attempt waits for all. Otherwise the first clients to recover would reach the threshold, and exclude the rest. |
 | It has an earlier release | It declares nothing |
 
@@ -44,14 +44,17 @@ A model tester who had not written the change broke both conditions in its first
 
 | Find | Cause | Change |
 | --- | --- | --- |
-| One stall of 15 s made `Run` leave the study for good, where it had cost one round | The limit of five failed attempts relied on each lasting `upload_timeout`, and now meant 13 s. A stall of 8 s also raised the default training time twice. | The whole window after a dropout. Declaring nothing there would still lose a second round, and counting one failure in each `upload_timeout` would lose five. Always postponing after a dropout would give up the gain for every late trainer. `TestAttemptRightAfterADropoutHasTheWholeWindow` |
+| One stall of 15 s made `Run` leave the study for good, where it had cost one round | The limit of five failed attempts relied on each lasting `upload_timeout`, and now meant 13 s. A stall of 8 s also raised the default training time twice. | The attempt after a dropout declares nothing, and its failure is not counted. Always postponing after a dropout would give up the gain for every late trainer. `TestDropoutCountsOnceInEachUploadTimeout` |
 | A client that repeated its join after 3 s was dropped in 3 of 3 rounds | The server counted from the admission, and the client from the response | The server counts from each response. A join that it never answers leaves the full wait. `TestClientIsOverdueOnlyWhileSilent` |
 | A pause of the aggregator that ended within 156 ms after a due time dropped a client in 7 of 12 rounds | Only the last timer's lateness was checked | Five checks. `TestPauseOfTheServerRepeatsTheGracePeriod` |
 | On a link where a sum takes half the window, a pause of 1 s dropped a client in 2 of 3 tries | The relay forwarded without it, and no second sum could arrive | It forwards early only if that sum can arrive before the margin begins. Requiring twice the margin instead delayed 17% of the full-size rounds by 1 to 6 s, each for one relay whose last sum had been slow. `TestSumOmitsAnOverdueClientOnlyIfASecondSumFits` |
 | On one processor, an early postponement arrived after 1 ms without a slow patient, and after 11 ms with one | It was only started before the trainer | Training starts after its answer, or after an eighth of the time left. `TestPostponementEndsBeforeTrainingStarts` |
 
 A new delay of 1.5 s on a link also drops a client, once, which is the case that remains. Pauses of 1 s, resets, slow syncs, links of 1 Mbit/s, the relays' faults and version 4's agents, relays and aggregators lost nobody.
-No second tester has seen the changes; the finds' scripts pass.
+
+Our first answer to the stall was the whole window as the training time of the next attempt. A second model tester showed that this moved the upload so late that a slow link missed that round too, and that an outage
+of 54 s still ended the participation, against 72 s before. The present rule has two costs in a study without a period. A stall that spans the next attempt misses two rounds instead of one, and a trainer that
+declares nothing and needs the whole window misses three before it gets that, instead of two. No tester has seen this last change; the finds' scripts pass.
 
 The last find also showed an older leak of the same kind, which is open: the agent follows the lease during training, and on one processor a Go trainer's plain loop delays that call by up to 13 ms.
 

@@ -141,7 +141,8 @@ type Attempt struct {
 	// trainer is the study's state for this kind of round.
 	trainer *trainerState
 	timing  Timing
-	// followsDropout is true if the attempt that the client dropped out of has ended before its upload deadline.
+	// followsDropout is true if the attempt that the client dropped out of has ended before its upload deadline. This one then
+	// declares no send_delay, and its failure is not counted, so a stall or an outage counts once in each upload_timeout.
 	followsDropout bool
 	// relay gets the first try of each call, unless it is nil.
 	relay *relaySession

@@ -29,7 +29,8 @@ const (
 // computeSendDelay returns the join's send_delay, or nil if the client must be awaited until the upload deadline.
 func (attempt *Attempt) computeSendDelay() *durationpb.Duration {
 	// An evaluation or a statistics round has no later round that would count a client whom a fault has delayed.
-	if attempt.isEvaluation || attempt.feed.spec.IsStatistics() || attempt.timing.SendImmediately && attempt.timing.TrainingTime == 0 {
+	hasLaterRounds := !attempt.isEvaluation && !attempt.feed.spec.IsStatistics()
+	if !hasLaterRounds || attempt.followsDropout || attempt.timing.SendImmediately && attempt.timing.TrainingTime == 0 {
 		return nil
 	}
 	// On a congested link, the postponement would be as late as the upload.

@@ -120,25 +120,23 @@ func TestPostponementEndsBeforeTrainingStarts(t *testing.T) {
 }
 
 // Without this rule, one stall of 15 s fails five short rounds, and ends the participation.
-func TestAttemptRightAfterADropoutHasTheWholeWindow(t *testing.T) {
-	const window = 39 * time.Minute
-	for _, timing := range []Timing{{}, {TrainingTime: time.Second}} {
+func TestDropoutCountsOnceInEachUploadTimeout(t *testing.T) {
+	for timing, expectedCounts := range map[Timing][2]int{{}: {1, 0}, {TrainingTime: time.Second}: {0, 1}} {
 		fixture := newTimedFixture(t, 1, timing)
 		study := fixture.openStudy()
-		for round, isWhole := range []bool{false, true} {
+		for round, isDeclared := range []bool{true, false} {
 			fixture.announceRound(study, uint64(round+1), nil)
 			update := testutil.Must(testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), listEvenPatients(2)))
-			if sendDelay := fixture.lastJoin.Load().GetSendDelay().AsDuration(); (update.schedule.requestedTime == window) != isWhole ||
-				(sendDelay > window) != isWhole {
-				t.Errorf("%+v: round %d has %v and a send_delay of %v", timing, round+1, update.schedule.requestedTime, sendDelay)
+			if sendDelay := fixture.lastJoin.Load().GetSendDelay(); (sendDelay != nil) != isDeclared {
+				t.Errorf("%+v: round %d has the send_delay %v, expected one: %t", timing, round+1, sendDelay, isDeclared)
 			}
 			synctest.Test(t, func(t *testing.T) {
 				restartSchedule(update, time.Hour)
 				expectError(t, update.Train(t.Context(), nil, waitForDeadline), ErrTrainerTooSlow.Error())
 			})
 		}
-		if lateCount := study.trainer.lateCount.Load(); lateCount > 1 {
-			t.Errorf("%+v: one stall has raised lateCount to %d, expected at most 1", timing, lateCount)
+		if counts := [2]int{int(study.trainer.lateCount.Load()), study.trainer.attempts.failedAttemptCount}; counts != expectedCounts {
+			t.Errorf("%+v: lateCount and failedAttemptCount are %v after one stall, expected %v", timing, counts, expectedCounts)
 		}
 	}
 }

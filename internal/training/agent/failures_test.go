@@ -294,6 +294,8 @@ func TestLongStallIsChargedOnlyIfUnsampledPatientsAreSkipped(t *testing.T) {
 					sealCount++
 				}
 			})
+			// The next round starts after this one's upload deadline.
+			update.uploadDeadline = time.Now()
 		}
 		if roundCount != testCase.expectedRoundCount || sealCount != testCase.expectedSealCount {
 			t.Errorf("%+v: the agent joined %d rounds and sealed %d updates", testCase, roundCount, sealCount)

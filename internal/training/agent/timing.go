@@ -84,13 +84,9 @@ func (attempt *Attempt) IsSampleVisible() bool {
 // Without a declared time, a short default keeps the rounds of a small study short. It grows only after a dropout, which the
 // service has seen, so it reveals no duration. It grows in two steps because each dropout costs the hospital a round.
 // An evaluation gets no short default, because a hospital that drops out of it is missing from the study's results.
-//
-// An attempt that follows a dropout at once gets the whole window, because a stall or an outage would otherwise fail many short rounds.
 func (attempt *Attempt) selectTrainingTime() time.Duration {
 	_, longest := attempt.feed.computeTrainingWindow()
 	switch lateCount := attempt.trainer.lateCount.Load(); {
-	case attempt.followsDropout:
-		return longest
 	case attempt.timing.TrainingTime > 0:
 		return min(attempt.timing.TrainingTime, longest)
 	case attempt.timing.SendImmediately || attempt.isEvaluation || attempt.getMechanism().SamplingRate < 1 || lateCount > 1:

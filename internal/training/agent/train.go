@@ -124,6 +124,9 @@ func (update *Update) endTraining(trainerErr error, isLate bool) error {
 // recordResult counts the attempt toward ErrTrainerFailing, and returns trainerErr with the remedy for lateness.
 func (update *Update) recordResult(trainerErr error, isLate bool) error {
 	attempt := update.attempt
+	if trainerErr != nil && attempt.followsDropout {
+		return trainerErr
+	}
 	if !isLate || !errors.Is(trainerErr, ErrTrainerTooSlow) {
 		attempt.trainer.attempts.recordTrainerResult(trainerErr)
 		return trainerErr

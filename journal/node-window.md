@@ -44,7 +44,8 @@ Reads need no sync. That fits the worst run above, in which the disk that five n
 While small transactions arrive, all large commands of a node now pass one window of 512 KiB. Each counts as at least a quarter of it, and leaves when it is applied, or after 20 ms.
 
 A fixed window would be a hidden limit of 200 commands a second on a slow disk or between sites. A deadline for each command would release the rest of a burst at once. So the window is at least a 48th of its backlog.
-Under a lasting load above that rate, a large command waits for up to a second. We calculated that, and **ran no load between sites**.
+We calculated a wait of at most a second, which was wrong for a burst: its window shrinks as it drains. A model tester ran 150 aligned studies on three sites, with 10 transactions a second. The p99 overhead was 3.5 s instead of 1.5,
+healthy shards missed their timeout, and the transactions gained nothing. So the window no longer applies when the quorum is over 4 ms away, and no command waits for more than 0.6 s, the longest wait of the runs below, which precede that change.
 
 **A refused upload is no saturation.** Creating 150 studies at once overflows admission's bound on unread bodies, at any capacity. Those refusals spread the leaders just as the uploads ended, and they gathered 7 s into the load.
 

@@ -55,8 +55,9 @@ func (router *Router) executeCall(ctx context.Context, id sharding.GroupID, call
 
 // proposeLargeCommand returns nil if ctx ends before the command is proposed, and otherwise does not depend on ctx. The node's
 // window is for the sake of small transactions, so it delays neither their own commands, nor any while there are none.
+// Nor does it apply between sites, where a command's time is distance, and small transactions gain nothing.
 func (router *Router) proposeLargeCommand(ctx context.Context, id sharding.GroupID, call *peerv1.Call) *peerv1.CallResult {
-	if call.IsPaced || !router.GetPacer().HasRecentArrival() {
+	if call.IsPaced || !router.GetPacer().HasRecentArrival() || router.options.Admission.IsQuorumDistant() {
 		return router.callReplica(router.ctx, id, call, nil)
 	}
 	release, err := router.window.acquireSpace(ctx, len(call.Payload))

@@ -14,9 +14,10 @@ const (
 	minCommandWeight = nodeWindowBytes / 4
 	// maxNodeWindowTime is how long a command can occupy the window, so that a slow group does not stop the others.
 	maxNodeWindowTime = 20 * time.Millisecond
-	// The window is at least the backlog's weight divided by backlogDivisor. So it bounds no throughput: under any lasting
-	// load, a command waits for at most backlogDivisor times maxNodeWindowTime.
+	// The window is at least the backlog's weight divided by backlogDivisor. So few commands of a burst are left at maxNodeWindowDelay.
 	backlogDivisor = 48
+	// maxNodeWindowDelay bounds a command's wait, which counts against a round's timeout for its shard.
+	maxNodeWindowDelay = 600 * time.Millisecond
 )
 
 // nodeWindow spaces the large commands of all groups that a node leads, in order of arrival. They share the node's disk, link,
@@ -58,6 +59,9 @@ func (window *nodeWindow) acquireSpace(ctx context.Context, sizeBytes int) (rele
 			timer.Stop()
 			removeEntry()
 		}, nil
+	case <-time.After(maxNodeWindowDelay):
+		removeEntry()
+		return func() {}, nil
 	case <-ctx.Done():
 		removeEntry()
 		return nil, ctx.Err()

@@ -64,9 +64,11 @@ func TestNodeWindowGrowsWithItsBacklog(t *testing.T) {
 		const commandCount = 40 * backlogDivisor
 		command := windowCommand{sizeBytes: nodeWindowBytes, applyDuration: time.Second}
 		delays := runWindowCommands(t, slices.Repeat([]windowCommand{command}, commandCount))
-		// The backlog falls by a factor of e in each backlogDivisor steps. A fixed window would need commandCount steps.
-		if limit := backlogDivisor * maxNodeWindowTime; delays[commandCount/2] > limit || slices.Max(delays) > 6*limit {
-			t.Errorf("the median delay is %v and the longest %v, expected at most %v and %v", delays[commandCount/2], slices.Max(delays), limit, 6*limit)
+		// A fixed window would start one command in each step.
+		earlyCount := len(slices.DeleteFunc(slices.Clone(delays), func(delay time.Duration) bool { return delay >= maxNodeWindowDelay }))
+		if earlyCount < commandCount/3 || slices.Max(delays) != maxNodeWindowDelay {
+			t.Errorf("%d commands start before the longest delay of %v, expected at least %d and %v",
+				earlyCount, slices.Max(delays), commandCount/3, maxNodeWindowDelay)
 		}
 	})
 }

@@ -36,7 +36,7 @@ No rule that ends the wait can avoid that, because until it returns it is the sa
 - **The declared time** is a function of the study, the hospital's declaration, the count of late dropouts, and the last upload's duration in steps of 250 ms. Arrivals showed the first three already.
   It is the upper end of the random range, and not the draw. With the exact planned time, the service could measure a delay of milliseconds that an unfinished patient's call causes.
 - **A postponement** is sent before the trainer starts, or after the latest send time by a client that will upload. A dropout is decided at the training deadline, which is earlier, so it is silent, whenever and
-  why its trainer failed. Only a program that runs the stages itself, and abandons an update that it could still upload, postpones and then drops out. A slow download first postponed from its timer, which would have fired during training, and so shown whether the trainer had failed by then.
+  why its trainer failed, except when it [raises the default training time](#an-independent-check). Otherwise only a program that runs the stages itself, and abandons an update that it could still upload, postpones and then drops out. A slow download first postponed from its timer, which would have fired during training, and so shown whether the trainer had failed by then.
 
 ## An independent check
 
@@ -53,8 +53,10 @@ A model tester who had not written the change broke both conditions in its first
 A new delay of 1.5 s on a link also drops a client, once, which is the case that remains. Pauses of 1 s, resets, slow syncs, links of 1 Mbit/s, the relays' faults and version 4's agents, relays and aggregators lost nobody.
 
 Our first answer to the stall was the whole window as the training time of the next attempt. A second model tester showed that this moved the upload so late that a slow link missed that round too, and that an outage
-of 54 s still ended the participation, against 72 s before. The present rule has two costs in a study without a period. A stall that spans the next attempt misses two rounds instead of one, and a trainer that
-declares nothing and needs the whole window misses three before it gets that, instead of two. No tester has seen this last change; the finds' scripts pass.
+of 54 s still ended the participation, against 72 s before. With the present rule it then showed that a trainer of 10.5 s with the default training time missed four rounds instead of two. So a dropout that raises the default
+postpones, at most twice for each start of the program. That shows that the trainer was late, as the next declaration does. No tester has seen this last change; the finds' scripts pass.
+
+One cost stays. In a study without a period, a stall of a trainer with a declared time can span the next attempt, and so miss two rounds instead of one.
 
 The last find also showed an older leak of the same kind, which is open: the agent follows the lease during training, and on one processor a Go trainer's plain loop delays that call by up to 13 ms.
 

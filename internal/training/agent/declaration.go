@@ -53,6 +53,8 @@ type declaration struct {
 	timer        *time.Timer
 	// Each call of postpone waits for the same request.
 	postpone, cancelPostponement func()
+	// isTimerKept makes stopTimer do nothing.
+	isTimerKept atomic.Bool
 	// canUpload is set from when the schedule is final until sealing. Only then can the trainer make the client drop out.
 	canUpload atomic.Pointer[func() bool]
 }
@@ -104,9 +106,17 @@ func (declared *declaration) confirmUpload() {
 	}
 }
 
+// keepTimer makes a client postpone although it drops out.
+func (declared *declaration) keepTimer() {
+	if declared != nil {
+		declared.isTimerKept.Store(true)
+		declared.canUpload.Store(nil)
+	}
+}
+
 // stopTimer follows the upload or the dropout.
 func (declared *declaration) stopTimer() {
-	if declared != nil {
+	if declared != nil && !declared.isTimerKept.Load() {
 		declared.timer.Stop()
 	}
 }

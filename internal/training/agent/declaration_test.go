@@ -140,3 +140,21 @@ func TestDropoutCountsOnceInEachUploadTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestDropoutThatRaisesTheDefaultTrainingTimePostpones(t *testing.T) {
+	fixture := newTimedFixture(t, 1, Timing{})
+	update := testutil.Must(fixture.joinAttempt(fixture.newAgent("a"), listEvenPatients(2)...))
+	update.declaration.stopTimer()
+	synctest.Test(t, func(t *testing.T) {
+		attempt, startTime, postponeDelays := update.attempt, time.Now(), make(chan time.Duration, 1)
+		sendDelay := attempt.computeSendDelay()
+		update.uploadDeadline = startTime.Add(time.Hour)
+		update.declaration = attempt.startDeclaration(t.Context(), sendDelay, startTime, attempt.GetUploadDeadline(),
+			func(context.Context) { postponeDelays <- time.Since(startTime) })
+		mustSucceed(t, update.startSchedule())
+		expectError(t, update.Train(t.Context(), nil, waitForDeadline), ErrTrainerTooSlow.Error())
+		if delay, expectedDelay := <-postponeDelays, sendDelay.AsDuration()+roundwire.PostponeDelay; delay != expectedDelay {
+			t.Errorf("the client postponed after %v, expected %v", delay, expectedDelay)
+		}
+	})
+}

@@ -136,6 +136,8 @@ func (update *Update) recordResult(trainerErr error, isLate bool) error {
 	switch {
 	case attempt.timing.TrainingTime == 0 && update.schedule.requestedTime < longest:
 		attempt.trainer.lateCount.Add(1)
+		// The late call must end before the next attempt, or that would be lost too. The next send_delay shows the lateness anyway.
+		update.declaration.keepTimer()
 		return fmt.Errorf("%w; the next attempt has up to %v", err, attempt.selectTrainingTime())
 	case attempt.IsSampleVisible() || !attempt.isShortened(update.schedule):
 		attempt.trainer.attempts.recordTrainerResult(err)

@@ -113,3 +113,42 @@ That is about one site's hospitals. We did not find the cause.
 | 270 to 300 | After the partition. An archive location still lags. | 197 to 252 | 213 to 397 |
 
 The slow intervals are mostly those in which the leader sends twice its steady traffic, and these machines' network costs CPU time. We did not separate snapshots from the archive's copies. One follower had 19% steal time, and the other ledger machines 2 to 5%.
+
+## Three sites, after
+
+The load, the layout and the faults were the same. Three builds ran in turn on one set of machines without AVX-512, for 93 core-hours. Version 4 was driven by the `pomona-bench` of 99751ecd, with its client library,
+because its own checker runs out of memory. 086009e6 differs from 06b7d517 mainly in that large commands skip the node's window between sites.
+
+**No run has a violation, and none passed.**
+
+| | 53c76b33 | 06b7d517 | 086009e6 | To pass |
+| --- | --- | --- | --- | --- |
+| Steal time of the worst ledger machine | 6%, leading | 3% | **36%**, mostly following | |
+| All 1,500 rounds: released, and on time | 1,468, or 97.9% | 1,500 | 1,481, or 98.7% | |
+| On time outside the fault windows; in the worst window | 99.5%; 100% | 100%; 100% | 100%; **72%** | 99% |
+| Patients admitted | 99.62% | 99.83% | 99.91% | 99% |
+| A round, p50 and p99 | 18.6, 27.6 s | 11.1, 24.8 s | 11.0, 21.3 s | |
+| Survivors of 64: mean, least | 61.3, 3 | 61.5, 12 | 61.5, 46 | |
+| Rounds with under 57 joins: a study's first; after a fault | 0; 11 | 6; 0 | 6; 0 | |
+| Clients that had their upload ready, and were omitted | Not counted | 0 | 0 | |
+| The reservation and the commit, p50 | 0.65, 0.25 s | 0.58, 0.30 s | 0.46, 0.18 s | |
+| Overhead outside the windows, p50 and p99 | 1.76, **9.88 s** | 1.69, **5.09 s** | 1.36, **4.99 s** | 1.5 s |
+| Transactions outside the windows, p99 | **5,823 ms** | **523 ms** | **1,510 ms** | 250 ms |
+| Longest gap in releases; in transactions | 5.0; 3.7 s | 5.1; 4.7 s | 6.7; 4.2 s | |
+| The service's CPU a round | 1.82 s | 1.52 s | 1.59 s | |
+| **Transactions' p99 in each 10 s, ms** | | | | **What the leader does** |
+| 0 to 40 | 594 to 2,114 | 353 to 450 | 304 to 746 | First rounds, at up to 224 MB/s |
+| 40 to 80 | 262 to 464 | 188 to 217 | 175 to 199 | Steady, at 110 to 160 MB/s |
+| 160 to 190 | 695 to 1,762 | 344 to 578 | 361 to 716 | Site 0 catches up, at 216 to 313 MB/s |
+| 190 to 200 | 554 | 964 | 3,238 | The leaders return. In version 5 about half of them move again a second later. |
+| 200 to 230 | 912 to 1,348 | 202 to 312 | 213 to 266 | An archive location is filled |
+| 270 to 300 | 832 to 10,001 | 327 to 601 | 285 to 532 | Site 1 catches up, at 179 to 298 MB/s |
+
+- **A site's loss no longer costs rounds or hospitals.** Version 4 lost 29 rounds at the two onsets, and three during the catch-up. Version 5 lost none at either.
+- **086009e6 shed 19 rounds at seconds 130 to 140,** after the reboot, with the network as the bottleneck. Only three nodes were up, so every commit needed a machine that had 55% steal time, and it had won nine groups.
+  Each round gave its slot up within 2.3 s, although none was shed after second 141. One run cannot separate the build from the machine.
+- **First rounds lose clients without a fault.** With 06b7d517, six studies opened within 1.4 s on one aggregator. It sent a flat 300 to 410 MB/s for six seconds, and joining closed with 13 to 51 clients.
+  With 086009e6, four on one aggregator and two on another had 46 to 56. We did not find out whether version 4's run was spared by its placement of studies.
+- **The overhead's p99 is higher than before, although rounds are shorter.** Overhead now counts from the last declared time, and no longer from the deadline. The slowest rounds outside the windows were mostly first rounds,
+  whose uploads took up to 10.9 s instead of 7.4. Even the median is at the limit.
+- **Not explained:** with 99751ecd and 06b7d517, `status` showed site 1's archive location as up, with a lag that grew to over 120 s while site 0's was down. With version 4 it had no lag.

@@ -67,6 +67,65 @@ The workload's dropouts allow a mean of 1,925 survivors, so a shorter round must
   All three went to the aggregator whose machine had 33% steal time.
 - **Leaders follow steal time, in both directions.** Under the load all 21 groups moved at second 12, and back at second 132, when the first machine's share had fallen for 10 s. The second move took that interval's p99 to 155 ms.
 
+## The main job, after
+
+The command and the layout were the same, on other machines, of which at least some lacked AVX-512, for 70 core-hours. **Commit 086009e6 passed**, with all 750 rounds on time, a p99 overhead of 1.80 s and no violation.
+Clients sent as soon as they had trained. Every build of version 5 in this section had extra log lines, which counted postponements and overdue clients.
+
+| | | | | |
+| --- | --- | --- | --- | --- |
+| **Duration** | **Measured** | **Limit** | **Ratio** | **How the limit was counted** |
+| A round, median (p99 12.2 s) | 11.2 s | 7.0 s | 1.6 | As [before](#the-main-job-before), in all four rows |
+| From the close of uploads to the version | 0.43 s | 0.15 s | 2.9 | |
+| The aggregator's CPU a round | 1.64 s | 0.44 s | 3.7 | |
+| The ledger's CPU a round | 1.05 s | 0.16 s | 6.6 | |
+| **Finished, s after the start** | **Half** | **90%** | **The last** | **Why the last were last** |
+| Clients have the model | 0.042 | 0.051 | 0.068 | No tail: no hospital was last in over 7% of the rounds. |
+| Clients are admitted | 3.18 | 3.19 | 3.21 | Waiting for others: about 25 never join, so joining closes at its timeout of 3 s. The reservation takes 0.17 s. |
+| Clients have trained | 6.50 | 8.65 | 9.19 | More work: training takes 0.6 to 6 s. |
+| Clients have uploaded | 6.52 | 8.67 | 9.22 | The same |
+| Relays have delivered | 9.87 | 10.0 | 10.3 | A fault: a relay with a silent client waits until 0.5 s after that client's declared time. No hospital was last in over 3% of the rounds. |
+| Uploads close; the version is read | | | 10.7; 11.2 | The rest of the same clients' grace period. Then prepare 0.03 s, commit 0.06, unmask 0.27, release and the reader's poll 0.08. |
+| **Answered, ms after the call** | **Half** | **90%** | **The last** | |
+| Shards reserve | 57 | 71 | 73 | No tail |
+| Trustees sign | 28 | 36 | 36 | None was last in over 22% of the rounds. |
+| Trustees reveal | 10 | 28 | 28 | None was last in over 20%. |
+| **Single requests, ms** | **p50** | **p99** | | |
+| The announcement and the model | 43 | 976 | | |
+| An upload to the relay | 3.2 | 17 | | |
+| A direct transaction | 35 | 76 | | 46 to 129 in each 5 s, but 191 and 169 around seconds 8 and 11, when all groups changed their leader. |
+| A budget read | 18 | 58 | | |
+| **% of the time** | **Computing** | **Sending** | **On disk** | **Waiting, and for what** |
+| The first 90% of a round's clients | 27, nearly all training | 1 | 0 | 72: for the join timeout and the reservation 27, at the relay 30, for uploads to close 10, for the release 4 |
+| Ledger machines | 9.5 | 5.3 | 1.3 | 83 for work. The one that leads is 40% busy, and sends 137 MB/s. |
+| Aggregator machines | 11 | 7.6 | 0 | 81 for work |
+| Trustee machines | 4.0 | 3.9 | 0 | 92 for work |
+| Generator machines, with the relays | 39 | 6.5 | 0 | 54 for work |
+
+**Of the 4.2 s above the limit, 3 s are the join timeout.** The grace period for silent clients is most of the rest. The CPU times show no gain, but they are from other processors.
+
+Three more runs shared one earlier set of machines with far more steal time, for 187 core-hours. Only they compare two builds.
+
+| | 53c76b33, with its own `pomona-bench` | 09898995 | 09898995 with `--fixed-send-times` | 086009e6, as above |
+| --- | --- | --- | --- | --- |
+| Steal time: ledger, aggregators, generators | 14, 14, 13% | 18, 14, 12% | 9, 18, 15% | 1, 2, 3% |
+| Verdict | **Failed** the transactions' limit | **Failed** both latency limits | **Invalid**, and ended before its check | Passed |
+| Violations; rounds released | 0; 750 | 0; 750 | Unknown; 734 | 0; 750 |
+| A round, p50 and p99 | 18.5, 20.1 s | 11.7, 18.7 s | 18.6, 19.7 s | 11.2, 12.2 s |
+| Survivors: mean, least | 1,923.9, 1,716 | 1,924.8, 1,901 | 1,762, 1,472 | 1,924.8, 1,901 |
+| Clients that had their upload ready, and were omitted | At least 544, in 16 sums refused at the deadline | 0 | Unknown | 0 |
+| Attempts that ran to the upload deadline | All | 13 | 556 of 766 | 0 |
+| `PostponeUpload` calls: at relays, at aggregators | | 1,291, 70 | 130,749, 26,582 | 45, 4 |
+| `ReportOverdueClient` calls | | 37,473 | 57,514 | 37,470 |
+| Overhead, p99 | 2.67 s | 5.25 s | Unknown | 1.80 s |
+| Transactions, p99 | 839 ms | 462 ms | Unknown | 76 ms |
+| CPU a round: ledger, aggregators | 1.41, 1.41 s | 1.11, 1.48 s | Unknown | 1.05, 1.64 s |
+
+- **With 09898995, 128 rounds closed 1 to 6 s late because a relay held its sum.** After one transfer of over 1 s, its margin no longer fitted twice. 8f7ffa31 changed that rule. The last run had no such round, but also few such transfers.
+- **Each of the 13 rounds that ran to the deadline waited for one client** that had postponed at its relay, and never delivered. Most were on generators with high steal time.
+- **The agents' default timing has no valid full-size run.** Seven generators with 33 to 62% steal time fell behind, and were still working off their backlog at second 300. Their clients postponed, and then missed the deadline.
+  The 209 rounds that ended within 17 s had a median of 12.9 s.
+
 ## Three sites, before
 
 `three_sites.json` has the same studies with 64 clients each and no relays, for 300 s. It ran on 5 ledger machines of 8 cores, 9 aggregators of 4, 7 trustees of 2 and 12 generators of 8, dealt to three sites
@@ -148,7 +207,7 @@ because its own checker runs out of memory. 086009e6 differs from 06b7d517 mainl
 - **086009e6 shed 19 rounds at seconds 130 to 140,** after the reboot, with the network as the bottleneck. Only three nodes were up, so every commit needed a machine that had 55% steal time, and it had won nine groups.
   Each round gave its slot up within 2.3 s, although none was shed after second 141. One run cannot separate the build from the machine.
 - **First rounds lose clients without a fault.** With 06b7d517, six studies opened within 1.4 s on one aggregator. It sent a flat 300 to 410 MB/s for six seconds, and joining closed with 13 to 51 clients.
-  With 086009e6, four on one aggregator and two on another had 46 to 56. We did not find out whether version 4's run was spared by its placement of studies.
+  With 086009e6, four on one aggregator and two on another had 46 to 56, and the first of those machines had high steal time. We did not find out whether version 4's run was spared by its placement of studies.
 - **The overhead's p99 is higher than before, although rounds are shorter.** Overhead now counts from the last declared time, and no longer from the deadline. The slowest rounds outside the windows were mostly first rounds,
   whose uploads took up to 10.9 s instead of 7.4. Even the median is at the limit.
 - **Not explained:** with 99751ecd and 06b7d517, `status` showed site 1's archive location as up, with a lag that grew to over 120 s while site 0's was down. With version 4 it had no lag.

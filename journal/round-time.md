@@ -71,3 +71,25 @@ The last find also showed an older leak of the same kind, which is open: the age
 | A report when the relay's last client has arrived | The aggregator's share of the grace period would follow the last upload. Each client is reported by itself. |
 | A grace period of 0.75 s | It gains 0.5 s, and drops a client after a pause of 0.6 s or two lost packets. |
 | Shorter timeouts, or closing at 95% | [Rejected before](where-the-time-goes.md#the-main-job-at-full-size) |
+
+## Results
+
+| A round's median, s; mean survivors | Before | Sending at once | The agents' default sending |
+| --- | --- | --- | --- |
+| 20 studies of 400 clients and 20,000 parameters on a shared machine, one run each, directly and through relays | Not run | 10.4; 385.4 | 11.6; 385.4 |
+| `consortium.json`, the valid runs of three, against 53c76b33 | 18.1; 61.65 | 9.2; 61.65 | 10.5; 61.65 |
+| [Full size](full-size-runs.md#the-main-job-after), one run each, on different machines | 18.4; 1,925 | 11.2; 1,924.8 | No valid run |
+
+No valid run omitted a client. The first row's runs through relays **failed** the transactions' limit, and [so did several](../docs/performance.md#the-consortium) of the second. The gain is this change's own, because no other touches the wait.
+The benchmark's clients now declare a time, which is the harness's part of it: without a declaration, `SendImmediately` keeps the full wait. The report's overhead leaves the grace period out, so read it beside the round's time.
+
+In that series 53c76b33's first run had 32% steal time, was invalid, and reported 19,538 violations. We saw only the first, which was the generator's own failure to send in time.
+
+## What stands in the way
+
+The full-size round is 1.6 times its limit, against a goal of 1.5. Joining takes 3.0 s, although every client that will join has the model after 0.07 s, and the grace period and the declared time for sealing add 1.5 s.
+
+A client that has not joined has declared nothing, and one that joins at second 2.9 is counted today. Two designs would hide that wait, and neither is built:
+
+- **Admit in two waves.** The first clients train while joining stays open, and get the roster only for sealing. It needs a second reservation in one attempt, and would give shared patients to the early hospitals.
+- **Close early, and restart the attempt if a client comes late.** A hospital whose lookups are slow would double every reservation and every training.

@@ -13,6 +13,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Runs of version 4](fourth-release-runs.md)
 - [Where the time goes, at full size](where-the-time-goes.md)
 - [Full-size runs of version 5](full-size-runs.md)
+- [The main job through a site's power loss, and its restore](full-size-power-loss.md)
 - [Leads that version 3 left open](leads-of-version-3.md)
 - [The initial design](initial-design.md)
 - [The baseline](baseline.md)

@@ -84,6 +84,8 @@ No valid run omitted a client. The first row's runs through relays **failed** th
 The benchmark's clients now declare a time, which is the harness's part of it: without a declaration, `SendImmediately` keeps the full wait. The report's overhead leaves the grace period out, so read it beside the round's time.
 
 In that series 53c76b33's first run had 32% steal time, was invalid, and reported 19,538 violations. We saw only the first, which was the generator's own failure to send in time.
+A further run of the final code with fixed send times, on a shared machine with 15% steal time, was invalid too, and released 293 of 600 rounds. In a [valid run that failed](whole-system-profile.md#huge-pages) the overhead's limit,
+the upload stage of the 40 slow rounds that we read lasted at most 7.5 s, as declared. Their time went to the ledger's stages.
 
 ## What stands in the way
 

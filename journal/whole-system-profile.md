@@ -82,7 +82,7 @@ We first did that from outside, to two followers of a running cluster. Their CPU
 **It costs** 2 to 22 ms of CPU time in each 20 s, and a thread that touches a page waits while that is copied. It can also keep pages that the runtime believes it has returned, up to the heap's highest target.
 Resident memory was the same with `consortium.json`, and 12 and 16% higher for the two followers with `many_hospitals.json`.
 
-**It may also cost latency, which is not settled.** In a later run on a host with 4.5% steal time, 18 of 30 collapses took 59 to 656 ms of wall time. In another, of 120 s, transactions stalled near seconds 14, 34 and 54, and near 26, 46 and 66.
+**It may also cost latency, which is not settled.** In a later run on a host with 4.5% steal time, 17 of 30 collapses took 59 to 656 ms of wall time. In another, of 120 s, transactions stalled near seconds 14, 34 and 54, and near 26, 46 and 66.
 That run **failed** with p99s of 2.6 s for transactions and 4.6 s for the overhead, although its last 50 s had 30 to 70 ms. One pair of runs of 60 s did not confirm the suspicion: both **failed**, with 118 ms
 with the periodic collapse and 181 ms without it, at 6.7% steal time. The collapse also ignores `GOMEMLIMIT`: under 256 MiB, a model tester saw a peak of 279 MiB instead of 254.
 

@@ -57,7 +57,8 @@ func TestRetriesAfterTheWindowFindTheCommit(t *testing.T) {
 	testutil.Must(f.hospital.ReserveBudget(f.ctx, reserve))
 	testutil.Must(f.hospital.CommitBudget(f.ctx, commit))
 	f.appendRecords("later-")
-	f.waitUntilDropped(1)
+	// The record of the policy precedes that of the key, and can be dropped before the shards have settled the latter.
+	f.waitUntilDropped(windowRecordCount)
 	checkError(t, getError(f.hospital.ReserveBudget(f.ctx, reserve)), apierror.Stale, "before the ledger's window of keys")
 	f.checkBudget(charged, costUnits, 0)
 

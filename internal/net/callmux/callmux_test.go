@@ -249,3 +249,27 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestDrainedConnectionWritesTheResponseThatWasLeftToAnotherWriter(t *testing.T) {
+	draining, startDraining := context.WithCancel(t.Context())
+	startDraining()
+	clientSide, serverSide := net.Pipe()
+	defer clientSide.Close()
+	conn := &serverConn{
+		server:      &Server{Draining: draining},
+		handler:     http.HandlerFunc(serveByPath),
+		writer:      frameWriter{conn: serverSide, timeout: time.Hour},
+		cancelsByID: map[uint64]context.CancelFunc{1: func() {}},
+	}
+	// A pong's goroutine is about to lock the writer, and does not run before the call ends.
+	conn.writer.waiterCount.Add(1)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://server/", nil)
+	go conn.runCall(&responseWriter{writer: &conn.writer, callID: 1}, request, 0)
+	reader := frameReader{reader: clientSide}
+	if received, err := reader.readFrame(); err != nil || received.kind != kindResponse {
+		t.Errorf("frame has kind %d and error %v, expected the response", received.kind, err)
+	}
+	if _, err := reader.readFrame(); !errors.Is(err, io.EOF) {
+		t.Errorf("error after the response is %v, expected EOF", err)
+	}
+}

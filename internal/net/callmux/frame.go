@@ -104,10 +104,23 @@ func (writer *frameWriter) writeFrame(kind frameKind, callID uint64, parts ...[]
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.appendFrameLocked(kind, callID, parts...)
-	unsent := *writer.unsent
-	if writer.waiterCount.Add(-1) > 0 && len(unsent) < MaxRequestBytes {
-		return
+	if writer.waiterCount.Add(-1) == 0 || len(*writer.unsent) >= MaxRequestBytes {
+		writer.flushLocked()
 	}
+}
+
+// flushAndClose closes the connection after the frames that writeFrame has left to a waiting goroutine.
+func (writer *frameWriter) flushAndClose() {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.unsent != nil {
+		writer.flushLocked()
+	}
+	_ = writer.conn.Close()
+}
+
+func (writer *frameWriter) flushLocked() {
+	unsent := *writer.unsent
 	// SetWriteDeadline fails only on a closed connection, and so does the write.
 	_ = writer.conn.SetWriteDeadline(time.Now().Add(writer.timeout))
 	if _, err := writer.conn.Write(unsent); err != nil {

@@ -172,7 +172,7 @@ func (conn *serverConn) closeIfDrained() {
 	isDrained := len(conn.cancelsByID) == 0
 	conn.mutex.Unlock()
 	if isDrained {
-		_ = conn.writer.conn.Close()
+		conn.writer.flushAndClose()
 	}
 }
 

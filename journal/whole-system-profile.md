@@ -86,6 +86,8 @@ Resident memory was the same with `consortium.json`, and 12 and 16% higher for t
 That run **failed** with p99s of 2.6 s for transactions and 4.6 s for the overhead, although its last 50 s had 30 to 70 ms. One pair of runs of 60 s did not confirm the suspicion: both **failed**, with 118 ms
 with the periodic collapse and 181 ms without it, at 6.7% steal time. The collapse also ignores `GOMEMLIMIT`: under 256 MiB, a model tester saw a peak of 279 MiB instead of 254.
 
+**So the periodic collapse was removed,** and only the advice stays. A stall of a leader costs more than the 3% of a round's CPU time that the collapse gained. It is `experiments/periodiccollapse.patch`.
+
 ## What failed
 
 - **Huge pages for the executable** gained nothing, as the table shows. We had expected misses of the instruction TLB to explain why small calls cost several times their benchmark.

@@ -29,8 +29,6 @@ const (
 	runtimeMinHeapBytes = 4 << 20
 	// minHugeHeapBytes is the heap's target from which it uses huge pages. Below it they would mostly hold unused memory.
 	minHugeHeapBytes = 128 << 20
-	// collapseInterval is the least time between two repairs of a busy heap's huge pages.
-	collapseInterval = 20 * time.Second
 	// startupBytes is the allocation that no process exceeds merely by starting.
 	startupBytes = 64 << 20
 )
@@ -57,9 +55,6 @@ type heapTuner struct {
 	// targetBytes is the heap's size at which the last adjustment had the next collection end.
 	targetBytes  uint64
 	machineBytes uint64
-	// hugeHeap is empty until the heap uses huge pages. They were last repaired at collapseTime.
-	hugeHeap     addressRange
-	collapseTime time.Time
 }
 
 // TuneHeap sets the collector's target after each collection: low in an idle process, and in one whose live heap consists
@@ -90,23 +85,11 @@ func (tuner *heapTuner) adjustTarget() {
 	if tuner.HugePageBytes > 0 && liveBytes+headroomBytes >= minHugeHeapBytes {
 		// No collection may count the advised blocks as live.
 		debug.SetGCPercent(-1)
-		tuner.hugeHeap, tuner.HugePageBytes = adviseHeap(tuner.HugePageBytes), 0
-	}
-	if byteCount := tuner.planCollapse(now, headroomBytes, bytesPerSecond); byteCount > 0 {
-		go tuner.hugeHeap.collapsePrefix(byteCount)
+		UseHugePages(tuner.HugePageBytes)
+		tuner.HugePageBytes = 0
 	}
 	debug.SetGCPercent(int(100 * headroomBytes / liveBytes))
 	runtime.AddCleanup(new(*byte), (*heapTuner).adjustTarget, tuner)
-}
-
-// planCollapse returns how much of the heap to back with huge pages now. The runtime reuses the lowest free address first, so a heap that
-// reaches its target within collapseInterval uses all of those bytes anyway. journal/whole-system-profile.md has the measurements.
-func (tuner *heapTuner) planCollapse(now time.Time, headroomBytes uint64, bytesPerSecond float64) uint64 {
-	if now.Sub(tuner.collapseTime) < collapseInterval || bytesPerSecond*collapseInterval.Seconds() < float64(headroomBytes) {
-		return 0
-	}
-	tuner.collapseTime = now
-	return tuner.targetBytes
 }
 
 func computeMaxHeadroom(liveBytes, machineBytes uint64) uint64 {

@@ -1,9 +1,6 @@
 package memory
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
 func TestHeadroomFollowsScannedBytesAndAllocationRate(t *testing.T) {
 	options := HeapOptions{MaxGCPercent: 100, MaxExtraBytes: 64 << 20}
@@ -44,26 +41,6 @@ func TestHeadroomFitsTheContainer(t *testing.T) {
 	for liveMB, expectedMB := range map[uint64]uint64{100: 1400, 1200: 300, 1800: 180} {
 		if headroomBytes := computeMaxHeadroom(liveMB*1e6, 2e9); headroomBytes != expectedMB*1e6 {
 			t.Errorf("the headroom of %d MB is at most %d bytes, expected %d MB", liveMB, headroomBytes, expectedMB)
-		}
-	}
-}
-
-func TestOnlyABusyHeapIsCollapsedAndOnlyAtIntervals(t *testing.T) {
-	const targetBytes, headroomBytes = 900 << 20, 300 << 20
-	tuner, start := &heapTuner{targetBytes: targetBytes}, time.Now()
-	for _, step := range []struct {
-		elapsed        time.Duration
-		bytesPerSecond float64
-		expectedBytes  uint64
-	}{
-		{0, 1 << 20, 0},
-		{time.Second, 100 << 20, targetBytes},
-		{collapseInterval, 100 << 20, 0},
-		{collapseInterval + time.Second, 100 << 20, targetBytes},
-		{time.Hour, 1 << 20, 0},
-	} {
-		if byteCount := tuner.planCollapse(start.Add(step.elapsed), headroomBytes, step.bytesPerSecond); byteCount != step.expectedBytes {
-			t.Errorf("planCollapse returned %d for %+v", byteCount, step)
 		}
 	}
 }

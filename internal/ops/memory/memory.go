@@ -14,31 +14,18 @@ import (
 //
 // The runtime has no such setting. But it never unmaps its heap and reuses the lowest free address
 // first, so advice on the mapping of some blocks outlives the blocks.
-func UseHugePages(maxBytes uint64) { adviseHeap(maxBytes) }
-
-// addressRange is the bytes from start up to end. The zero value is empty.
-type addressRange struct{ start, end uintptr }
-
-// adviseHeap is [UseHugePages], and returns the advised range.
-func adviseHeap(maxBytes uint64) addressRange {
-	_, heap := allocateHugeBlocks(maxBytes)
+func UseHugePages(maxBytes uint64) {
+	allocateHugeBlocks(maxBytes)
 	runtime.GC()
-	return heap
-}
-
-// collapsePrefix asks the kernel to back the used parts of the first byteCount bytes with huge pages now. Advice does not affect the
-// pages that were in use before it, nor a huge page of which the runtime has returned a part. It changes no byte.
-func (pages addressRange) collapsePrefix(byteCount uint64) {
-	const hugePageBytes, partBytes = 2 << 20, 32 << 20
-	end := (pages.start + uintptr(min(byteCount, uint64(pages.end-pages.start)))) &^ (hugePageBytes - 1)
-	for start := (pages.start + hugePageBytes - 1) &^ (hugePageBytes - 1); start < end; start += partBytes {
-		collapsePages(addressRange{start, min(start+partBytes, end)})
-	}
 }
 
 // MoveToHugePages asks the kernel to back the aligned 2 MiB ranges within elements with huge pages now. It changes no
 // element, and other goroutines may use them meanwhile. Unlike [UseHugePages], it affects no later allocation.
 func MoveToHugePages[Element uint8 | uint64](elements []Element) {
-	start, byteCount := uintptr(unsafe.Pointer(unsafe.SliceData(elements))), uintptr(len(elements))*unsafe.Sizeof(Element(0))
-	addressRange{start, start + byteCount}.collapsePrefix(uint64(byteCount))
+	const hugePageBytes = 2 << 20
+	start := unsafe.Pointer(unsafe.SliceData(elements))
+	data := unsafe.Slice((*byte)(start), uintptr(len(elements))*unsafe.Sizeof(Element(0)))
+	for offset := int(-uintptr(start) % hugePageBytes); offset+hugePageBytes <= len(data); offset += hugePageBytes {
+		collapsePages(data[offset : offset+hugePageBytes])
+	}
 }

@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"cmp"
 	"io/fs"
 	"math"
 	"os"
@@ -19,12 +18,11 @@ import (
 // memory it has used before.
 const blockBytes = 32 << 20
 
-// allocateHugeBlocks returns heap blocks, and asks the kernel to back the mappings that have them with huge pages. heap is the lowest of
-// those mappings, and nearly always the only one.
-func allocateHugeBlocks(maxBytes uint64) (blocks [][]byte, heap addressRange) {
+// allocateHugeBlocks returns heap blocks, and asks the kernel to back the mappings that have them with huge pages.
+func allocateHugeBlocks(maxBytes uint64) [][]byte {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
-		return nil, heap
+		return nil
 	}
 	//nolint:unconvert // The types depend on the architecture.
 	byteCount := int(min(maxBytes, uint64(system.Totalram)*uint64(system.Unit)/4, math.MaxInt/4))
@@ -32,9 +30,9 @@ func allocateHugeBlocks(maxBytes uint64) (blocks [][]byte, heap addressRange) {
 	// strict overcommit accounting. Twice byteCount leaves as much again for the rest of the process.
 	probe, err := unix.Mmap(-1, 0, 2*byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil || unix.Munmap(probe) != nil {
-		return nil, heap
+		return nil
 	}
-	blocks = make([][]byte, byteCount/blockBytes)
+	blocks := make([][]byte, byteCount/blockBytes)
 	for index := range blocks {
 		blocks[index] = make([]byte, blockBytes)
 	}
@@ -44,21 +42,16 @@ func allocateHugeBlocks(maxBytes uint64) (blocks [][]byte, heap addressRange) {
 		mappings, _ = process.ProcMaps()
 	}
 	for _, mapping := range mappings {
-		pages := addressRange{mapping.StartAddr, mapping.EndAddr}
-		if slices.ContainsFunc(blocks, func(block []byte) bool { return pages.containsAddress(uintptr(unsafe.Pointer(&block[0]))) }) {
-			pages.sendAdvice(unix.MADV_HUGEPAGE)
-			heap = cmp.Or(heap, pages)
+		if slices.ContainsFunc(blocks, func(block []byte) bool { return isInMapping(block, mapping) }) {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, unix.MADV_HUGEPAGE)
 		}
 	}
-	return blocks, heap
+	return blocks
 }
 
-func (pages addressRange) containsAddress(address uintptr) bool {
-	return pages.start <= address && address < pages.end
-}
-
-func (pages addressRange) sendAdvice(advice uintptr) {
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, pages.start, pages.end-pages.start, advice)
+func isInMapping(block []byte, mapping *procfs.ProcMap) bool {
+	address := uintptr(unsafe.Pointer(&block[0]))
+	return mapping.StartAddr <= address && address < mapping.EndAddr
 }
 
 func getMachineBytes() int64 {
@@ -91,7 +84,7 @@ func readCgroupLimit(root fs.FS) int64 {
 	}
 }
 
-func collapsePages(pages addressRange) {
+func collapsePages(hugePage []byte) {
 	// A kernel before 6.1, or without a free huge page, refuses the advice, which costs only speed.
-	pages.sendAdvice(unix.MADV_COLLAPSE)
+	_ = unix.Madvise(hugePage, unix.MADV_COLLAPSE)
 }

@@ -1,8 +1,12 @@
 package memory
 
 import (
+	"fmt"
+	"os"
+	"regexp"
+	"runtime"
+	"slices"
 	"testing"
-	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -39,17 +43,24 @@ func TestUseHugePagesLeavesADataLimitToTheProcess(t *testing.T) {
 
 func TestAdviceCoversTheHeapThatExistedBefore(t *testing.T) {
 	earlier := make([]byte, 8<<20)
-	for index := range earlier {
-		earlier[index] = byte(index >> 12)
+	defer runtime.KeepAlive(earlier)
+	UseHugePages(2 * blockBytes)
+	process, err := procfs.Self()
+	if err != nil {
+		t.Fatal(err)
 	}
-	heap, address := adviseHeap(2*blockBytes), uintptr(unsafe.Pointer(&earlier[0]))
-	if !heap.containsAddress(address) {
-		t.Fatalf("the advised range is %x, expected it to contain the earlier allocation at %x", heap, address)
+	mappings, err := process.ProcMaps()
+	if err != nil {
+		t.Fatal(err)
 	}
-	heap.collapsePrefix(uint64(address-heap.start) + uint64(len(earlier)))
-	for index, value := range earlier {
-		if value != byte(index>>12) {
-			t.Fatalf("byte %d is %d after the collapse, expected %d", index, value, byte(index>>12))
-		}
+	mapping := mappings[slices.IndexFunc(mappings, func(mapping *procfs.ProcMap) bool { return isInMapping(earlier, mapping) })]
+	smaps, err := os.ReadFile("/proc/self/smaps")
+	if err != nil {
+		t.Fatal(err)
+	}
+	flags := regexp.MustCompile(fmt.Sprintf(`(?ms)^%08x-.*?^VmFlags:([^\n]*)`, mapping.StartAddr)).FindSubmatch(smaps)[1]
+	_, err = os.Stat("/sys/kernel/mm/transparent_hugepage")
+	if isAdvised, isSupported := regexp.MustCompile(` hg\b`).Match(flags), err == nil; isAdvised != isSupported {
+		t.Errorf("the earlier allocation's mapping has the flags %q, expected hg to be present: %v", flags, isSupported)
 	}
 }

@@ -2,8 +2,8 @@
 
 package memory
 
-func allocateHugeBlocks(uint64) ([][]byte, addressRange) { return nil, addressRange{} }
+func allocateHugeBlocks(uint64) [][]byte { return nil }
 
 func getMachineBytes() int64 { return defaultMachineBytes }
 
-func collapsePages(addressRange) {}
+func collapsePages([]byte) {}

@@ -19,7 +19,7 @@ const goalPollInterval = 100 * time.Millisecond
 // A benchmark pays for that before it measures.
 func ReserveHeap(maxBytes uint64) {
 	gcPercent := debug.SetGCPercent(-1)
-	blocks, _ := allocateHugeBlocks(maxBytes)
+	blocks := allocateHugeBlocks(maxBytes)
 	if len(blocks) == 0 {
 		debug.SetGCPercent(gcPercent)
 		return

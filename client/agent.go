@@ -113,7 +113,7 @@ func (agent *Agent) OpenStudy(ctx context.Context, approval Approval) (*Study, e
 
 // Study is one agent's handle on an approved study. It is safe for concurrent use.
 //
-// The stages of an attempt are AwaitAttempt, [Attempt.FetchModel], [Attempt.Join],
+// The stages of an attempt are AwaitAttempt, [Attempt.Join], [Attempt.FetchModel],
 // [Update.AddGradient], [Update.Seal] and [Upload.Send]. To drop out, stop at any of them. Each
 // retries transient failures by itself, until its context or its stage of the attempt ends.
 type Study struct{ study *agent.Study }
@@ -176,14 +176,14 @@ func (attempt *Attempt) GetJoinDeadline() time.Time { return attempt.attempt.Get
 func (attempt *Attempt) GetUploadDeadline() time.Time { return attempt.attempt.GetUploadDeadline() }
 
 // FetchModel returns the version that the attempt trains from, verified against the hash to which
-// the upload will be bound. It may be called before, during or after Join.
+// the upload will be bound. After Join it returns at once. Before Join, a slow download makes the client miss the attempt.
 func (attempt *Attempt) FetchModel(ctx context.Context) (*Model, error) {
 	return attempt.attempt.FetchModel(ctx)
 }
 
 // Join names the patients of whom this client has records, and blocks until joining has closed and
 // their allowance is reserved. patients may be empty or in any order; ascending order saves a sort.
-// The training time starts when it returns, so call FetchModel first.
+// It downloads the model meanwhile. The training time starts when it returns.
 func (attempt *Attempt) Join(ctx context.Context, patients []PatientIndex) (*Update, error) {
 	update, err := attempt.attempt.Join(ctx, patients)
 	if err != nil {

@@ -208,6 +208,7 @@ because its own checker runs out of memory. 086009e6 differs from 06b7d517 mainl
   Each round gave its slot up within 2.3 s, although none was shed after second 141. One run cannot separate the build from the machine.
 - **First rounds lose clients without a fault.** With 06b7d517, six studies opened within 1.4 s on one aggregator. It sent a flat 300 to 410 MB/s for six seconds, and joining closed with 13 to 51 clients.
   With 086009e6, four on one aggregator and two on another had 46 to 56, and the first of those machines had high steal time. We did not find out whether version 4's run was spared by its placement of studies.
+  The clients [downloaded before they joined](bugs/download-before-join-omits-hospitals.md), which `Run` and the agent never did.
 - **The overhead's p99 is higher than before, although rounds are shorter.** Overhead now counts from the last declared time, and no longer from the deadline. The slowest rounds outside the windows were mostly first rounds,
   whose uploads took up to 10.9 s instead of 7.4. Even the median is at the limit.
 - **Not explained:** with 99751ecd and 06b7d517, `status` showed site 1's archive location as up, with a lag that grew to over 120 s while site 0's was down. With version 4 it had no lag.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -19,6 +20,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/evaluation"
+	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 	"github.com/pomona-consortium/pomona/internal/training/secagg"
 )
@@ -215,21 +217,36 @@ func (attempt *Attempt) runDuringTenure(ctx context.Context, function func(conte
 	return err
 }
 
-// Join names patients under a fresh nonce, and waits for the assignment. When it returns, every
+// Join names patients under a fresh nonce, and waits for the assignment and the model. When it returns, every
 // check has passed and every key is cached, so nothing before the upload needs the network.
 func (attempt *Attempt) Join(ctx context.Context, patients []patient.Index) (*Update, error) {
 	if attempt.feed.spec.IsStatistics() {
 		return nil, attempt.wrapError("join", ErrStatisticsStudy)
 	}
-	update, err := attempt.joinRoster(ctx, patients)
-	if err == nil {
-		err = update.startSchedule()
+	update, _, err := attempt.joinWithModel(ctx, patients)
+	return update, err
+}
+
+// joinWithModel overlaps the download with the join, so that a slow link cannot make the client miss the roster. The training
+// time starts after both.
+func (attempt *Attempt) joinWithModel(ctx context.Context, patients []patient.Index) (update *Update, weights *model.Model, err error) {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		weights, err = attempt.FetchModel(groupCtx)
+		return err
+	})
+	group.Go(func() (err error) {
+		update, err = attempt.joinRoster(groupCtx, patients)
+		return attempt.wrapError("join", err)
+	})
+	if err = group.Wait(); err == nil {
+		err = attempt.wrapError("train", update.startSchedule())
 	}
 	if err != nil {
 		update.discardUnsealed()
-		return nil, attempt.wrapError("join", err)
+		return nil, nil, err
 	}
-	return update, nil
+	return update, weights, nil
 }
 
 func (attempt *Attempt) joinRoster(ctx context.Context, cohort []patient.Index) (update *Update, err error) {

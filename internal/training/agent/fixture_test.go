@@ -62,6 +62,7 @@ type fixture struct {
 	editRound      func(*secagg.Context, *secagg.RosterEntry)
 	editAssignment func(*secagg.Assignment)
 	editSignedKeys func([][]byte)
+	beforeDownload func(context.Context)
 	// failedUploadCount uploads are answered with Unavailable.
 	failedUploadCount atomic.Int32
 	// blockJoin makes Join wait for its caller to give up.
@@ -329,6 +330,9 @@ func (*fixture) PostponeUpload(context.Context, *pomonav1.PostponeUploadRequest)
 }
 
 func (fixture *fixture) serveModel(writer http.ResponseWriter, request *http.Request) {
+	if fixture.beforeDownload != nil {
+		fixture.beforeDownload(request.Context())
+	}
 	file := fixture.weights
 	if released, found := fixture.releasedFiles.Load(request.PathValue("version")); found {
 		file = released.([]byte)

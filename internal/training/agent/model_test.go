@@ -1,14 +1,17 @@
 package agent
 
 import (
+	"context"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -73,5 +76,23 @@ func TestAnnouncedModelFileIsUsedOnlyIfItsHashMatches(t *testing.T) {
 			t.Errorf("downloadCount is %d and lastWeight %v, expected %d and 0",
 				downloadCount, lastWeight, expectedDownloadCount)
 		}
+	}
+}
+
+func TestJoinPrecedesASlowDownloadAndTrainingFollowsIt(t *testing.T) {
+	t.Parallel()
+	fixture := newFixture(t, 1)
+	var downloadTime atomic.Pointer[time.Time]
+	fixture.beforeDownload = func(ctx context.Context) {
+		// The request for keys follows the admission.
+		for fixture.keyRequestCount.Load() == 0 && transport.Sleep(ctx, time.Millisecond) == nil {
+		}
+		downloadTime.Store(new(time.Now()))
+	}
+	update, err := testutil.Must(fixture.waitForAttempt(fixture.newAgent("agent"))).Join(t.Context(), nil)
+	mustSucceed(t, err)
+	defer update.discardUnsealed()
+	if servedTime := downloadTime.Load(); servedTime == nil || update.schedule.startTime.Before(*servedTime) {
+		t.Errorf("training starts at %v, expected after the download at %v", update.schedule.startTime, servedTime)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -126,26 +125,11 @@ func (attempt *Attempt) ContributeUpdate(ctx context.Context, patients []patient
 }
 
 func (attempt *Attempt) runStages(ctx context.Context, patients []patient.Index, trainer Trainer) error {
-	// The download overlaps the join, so that a slow link cannot make the client miss the roster.
-	var weights *model.Model
-	var update *Update
-	defer func() { update.discardUnsealed() }()
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		weights, err = attempt.FetchModel(groupCtx)
-		return err
-	})
-	group.Go(func() (err error) {
-		update, err = attempt.joinRoster(groupCtx, patients)
-		return attempt.wrapError("join", err)
-	})
-	if err := group.Wait(); err != nil {
+	update, weights, err := attempt.joinWithModel(ctx, patients)
+	if err != nil {
 		return err
 	}
-	// The download must not use up the training time.
-	if err := update.startSchedule(); err != nil {
-		return attempt.wrapError("train", err)
-	}
+	defer update.discardUnsealed()
 	if err := update.runTrainer(ctx, weights, trainer); err != nil {
 		return err
 	}

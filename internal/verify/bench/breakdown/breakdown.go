@@ -157,9 +157,9 @@ func buildGroup(group workload.ModelGroup, timelines []Timeline) Group {
 }
 
 func (built *Breakdown) addRequests(record *history.History, timelines []Timeline) {
-	var modelDelays, sendDelays, transactionDelays []float32
+	var announcementDelays, sendDelays, transactionDelays []float32
 	for _, timeline := range timelines {
-		modelDelays, sendDelays = append(modelDelays, timeline.ModelDelays...), append(sendDelays, timeline.SendDelays...)
+		announcementDelays, sendDelays = append(announcementDelays, timeline.AnnouncementDelays...), append(sendDelays, timeline.SendDelays...)
 	}
 	for index := range record.Transactions {
 		if transaction := &record.Transactions[index]; !transaction.IsAbandoned {
@@ -168,7 +168,7 @@ func (built *Breakdown) addRequests(record *history.History, timelines []Timelin
 	}
 	convertDelay := func(seconds float32) float64 { return float64(seconds) }
 	built.Requests = []Distribution{
-		describeValues("The announcement and the model", modelDelays, convertDelay),
+		describeValues("The announcement", announcementDelays, convertDelay),
 		describeValues("An upload", sendDelays, convertDelay),
 		describeValues("A direct transaction", transactionDelays, convertDelay),
 		describeValues("A successful budget read", record.Reads, func(read history.BudgetRead) float64 { return (read.EndTime - read.BeginTime).Seconds() }),

@@ -16,7 +16,7 @@ var clientPhases = []struct {
 	isPerHospital bool
 	getTime       func(*history.Client) time.Duration
 }{
-	{"Clients: have the model", false, (*history.Client).GetJoinTime},
+	{"Clients: have the announcement", false, (*history.Client).GetJoinTime},
 	{"Clients: admitted", false, (*history.Client).GetAdmissionTime},
 	{"Clients: trained", false, func(client *history.Client) time.Duration { return client.UploadDueTime }},
 	{"Clients: uploaded", false, (*history.Client).GetUploadTime},
@@ -25,16 +25,16 @@ var clientPhases = []struct {
 
 // clientStepNames divide a survivor's time from the scheduled start until the version is read. They match listClientEvents.
 var clientStepNames = []string{
-	"Waiting for the announcement, and receiving the model", "Waiting for the other joins and the reservation", "Training (simulated)",
+	"Waiting for the announcement", "Waiting for the model, the other joins and the reservation", "Training (simulated)",
 	"Waiting for the generator's CPU", "Computing the upload", "Sending the upload", "Waiting for the relay to deliver it",
 	"Waiting for uploads to close", "Waiting for the commit and the release",
 }
 
 // The indexes in clientStepNames of steps that have a use of their own.
 const (
-	stepModel    = 0
-	stepTraining = 2
-	stepSending  = 5
+	stepAnnouncement = 0
+	stepTraining     = 2
+	stepSending      = 5
 )
 
 func listClientEvents(client *history.Client, closeTime, readTime time.Duration) []time.Duration {
@@ -54,8 +54,8 @@ type Timeline struct {
 	Phases []Finish
 	// StepMeans is in the order of clientStepNames, and of the 90% of the survivors that uploaded first.
 	StepMeans []float64
-	// ModelDelays and SendDelays have one element for each survivor.
-	ModelDelays, SendDelays []float32
+	// AnnouncementDelays and SendDelays have one element for each survivor.
+	AnnouncementDelays, SendDelays []float32
 }
 
 // Finish is when half, 90% and all of a phase's members had finished.
@@ -123,7 +123,7 @@ func buildTimeline(attempt *history.Attempt, survivors []*history.Client, start,
 			}
 		}
 		timeline.LongestTrainingDelay = max(timeline.LongestTrainingDelay, steps[stepTraining])
-		timeline.ModelDelays = append(timeline.ModelDelays, float32(steps[stepModel]))
+		timeline.AnnouncementDelays = append(timeline.AnnouncementDelays, float32(steps[stepAnnouncement]))
 		timeline.SendDelays = append(timeline.SendDelays, float32(steps[stepSending]))
 	}
 	return timeline

@@ -62,7 +62,7 @@ func (round *round) selectTiming(number int) client.Timing {
 	return client.Timing{TrainingTime: maxUsualDelay, SendImmediately: true}
 }
 
-// joinAttempt fetches the model and names the client's patients. It returns a nil update if the
+// joinAttempt names the client's patients, and downloads the model meanwhile. It returns a nil update if the
 // client is not in the roster.
 func (round *round) joinAttempt(
 	ctx context.Context, trace *requestTrace, number int, joinDeadline time.Time,
@@ -80,9 +80,6 @@ func (round *round) joinAttempt(
 	}
 	announced, err := handle.AwaitAttempt(awaitCtx)
 	if generator.countError("AwaitAttempt", err) || convertAttemptID(announced.GetID()) != attempt.id {
-		return nil, nil
-	}
-	if _, err := announced.FetchModel(ctx); generator.countError("FetchModel", err) {
 		return nil, nil
 	}
 	member := attempt.addParticipant(number)

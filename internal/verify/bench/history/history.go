@@ -189,7 +189,7 @@ const NoiseSignCount = 256
 type Client struct {
 	// Hospital and Index identify the client in all models.
 	Hospital, Index uint16
-	// JoinTime is when the join was first sent, AdmissionTime when its reply arrived, and
+	// JoinTime is when the join was first sent, AdmissionTime when its reply and the model had arrived, and
 	// UploadTime when the upload was acknowledged.
 	JoinTime, AdmissionTime, UploadTime time.Duration
 	// LastJoinTime is when the last try of the join was sent.

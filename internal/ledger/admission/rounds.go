@@ -31,6 +31,10 @@ const (
 	unscheduledPeriod = 2 * time.Second
 	// maxPeriod stands for any longer period, so that a short overload does not cost a daily study its whole slot.
 	maxPeriod = time.Minute
+	// An overload is transient if it has delayed the rounds for at most maxTransientDuration of the last maxPeriod.
+	maxTransientDuration = maxPeriod / 3
+	// minShedDuration lets the samples show the delay for which a reservation was shed.
+	minShedDuration = time.Second
 )
 
 // Round describes a round that is open or about to open.
@@ -91,7 +95,7 @@ type studyDemand struct {
 	isOpen bool
 	// credit grows by the admitted fraction in each slot, and an admitted round takes 1 of it.
 	credit float64
-	// The latest decision, which holds for all attempts in its slot.
+	// The latest decision, which holds for all attempts in its slot unless FindRefusal reverses it.
 	slot         uint64
 	attempt      uint32
 	decisionTime time.Time
@@ -113,15 +117,30 @@ func (study *studyDemand) isNewSlot(round Round) bool {
 		(round.Slot == 0 && !study.isShed)
 }
 
-// FindRefusal returns the refusal of round if its slot is already shed, or else nil.
+// FindRefusal returns the refusal of round if its slot is already shed, or else nil. Once a transient overload has ended, it
+// admits that slot instead.
 func (controller *Controller) FindRefusal(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	if study := controller.selectLane(round.Group).rounds.studies[round.Study]; study != nil && study.isShed && !study.isNewSlot(round) {
+	lane := controller.selectLane(round.Group)
+	study := lane.rounds.studies[round.Study]
+	if study == nil || !study.isShed || study.isNewSlot(round) {
+		return nil
+	}
+	if !lane.canReadmitRound(study) {
 		return controller.newRoundRefusal(round)
 	}
+	study.isShed, study.credit = false, 0
 	return nil
+}
+
+// canReadmitRound reports whether the shed slot of study may still be used. A lasting overload has moments of spare capacity
+// too, but a round that starts late in one of them delays the rounds that follow.
+func (lane *roundLane) canReadmitRound(study *studyDemand) bool {
+	_, delayedDuration := lane.rounds.measureCapacity(maxPeriod)
+	return study.slot != 0 && time.Since(study.decisionTime) >= minShedDuration && delayedDuration <= maxTransientDuration &&
+		lane.rounds.computeAdmittedFraction(study, lane.computeQueuedRate()) >= 1
 }
 
 // ShedAgain returns the refusal of round if its study's previous slot was shed too, and its turn has not come. The study's
@@ -145,7 +164,8 @@ func (controller *Controller) ShedAgain(round Round) *pomonav1.Error {
 	return controller.newRoundRefusal(round)
 }
 
-// AdmitRound returns nil, or the refusal of round. The decision holds for all attempts in its slot.
+// AdmitRound returns nil, or the refusal of round. The decision holds for all attempts in its slot, unless FindRefusal
+// reverses it.
 func (controller *Controller) AdmitRound(round Round) *pomonav1.Error {
 	round = round.applyDefaults()
 	controller.mutex.Lock()

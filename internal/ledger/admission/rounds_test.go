@@ -69,6 +69,20 @@ func (leader *simulatedLeader) runRoundCall(t *testing.T, round Round, stage Rou
 	return true
 }
 
+// reserveRound repeats a shed round as an aggregator does, every tenth of the period until 0.7 of it.
+func (leader *simulatedLeader) reserveRound(t *testing.T, round Round, slotTime time.Time) (openTime time.Time, isReserved bool) {
+	for ; time.Since(slotTime) < round.Period*7/10; time.Sleep(round.Period / 10) {
+		if openTime = time.Now(); leader.FindRefusal(round) != nil || leader.AdmitRound(round) != nil {
+			continue
+		}
+		time.Sleep(round.Period / 10)
+		if leader.runRoundCall(t, round, StageReserve, slotTime.Add(round.Period)) {
+			return openTime, true
+		}
+	}
+	return time.Time{}, false
+}
+
 type consortiumResult struct {
 	onTimeFraction, shedFraction     float64
 	longestReservation, p99DiskDelay time.Duration
@@ -99,18 +113,14 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 				time.Sleep(time.Until(slotTime))
 				attempt++
 				round := Round{Study: study, Attempt: attempt, Slot: slot + 1, Period: period, EstimatedCost: 1000}
-				if leader.AdmitRound(round) != nil {
+				openTime, isReserved := leader.reserveRound(t, round, slotTime)
+				if !isReserved {
 					shedCount.Add(1)
 					continue
 				}
-				time.Sleep(period / 10)
-				if !leader.runRoundCall(t, round, StageReserve, slotTime.Add(period)) {
-					shedCount.Add(1)
-					continue
-				}
-				// Uploads close at 0.6 periods, or a quarter of a period after a slow reservation.
+				// Uploads close 0.6 periods after the opening and by 0.9 of the slot, or a quarter of a period after a slow reservation.
 				reservationTime := time.Now()
-				time.Sleep(max(time.Until(slotTime.Add(period*6/10)), period/4))
+				time.Sleep(max(min(time.Until(openTime.Add(period*6/10)), time.Until(slotTime.Add(period*9/10))), period/4))
 				leader.runRoundCall(t, round, StageCommit, slotTime.Add(period))
 				leader.runRoundCall(t, round, StageRelease, slotTime.Add(period))
 				attempt = 0
@@ -180,6 +190,46 @@ func TestSheddingEndsSoonAfterALongStall(t *testing.T) {
 			t.Error("expected a shedFraction of at most 0.05")
 		}
 	})
+}
+
+func TestRoundsThatAStallHasShedUseTheRestOfTheirSlot(t *testing.T) {
+	for seed := range uint64(3) {
+		synctest.Test(t, func(t *testing.T) {
+			const megabytesPerSecond = 400
+			disk := &simulatedNode{costPerSecond: megabytesPerSecond}
+			time.AfterFunc(40*time.Second, func() { disk.queueWrite(12 * megabytesPerSecond) })
+			if result := simulateConsortium(t, disk, seed); result.shedFraction > 0 || result.onTimeFraction < 0.99 {
+				t.Errorf("seed %d: result is %+v, expected shedFraction 0 and onTimeFraction >= 0.99", seed, result)
+			}
+		})
+	}
+}
+
+func TestShedSlotIsReadmittedOnlyAfterATransientOverload(t *testing.T) {
+	for delayedDuration, isReadmitted := range map[time.Duration]bool{maxTransientDuration: true, maxTransientDuration + time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			controller := NewController()
+			finishSamples := func(duration time.Duration, isDelayed bool) {
+				for range duration / UpdateInterval {
+					time.Sleep(UpdateInterval)
+					controller.rounds.finishSample(isDelayed)
+				}
+			}
+			finishSamples(UpdateInterval, false)
+			finishSamples(delayedDuration, true)
+			round := Round{Study: "study", Slot: 1, Attempt: 1, Period: time.Minute, EstimatedCost: 1}
+			if controller.AdmitRound(round) == nil {
+				t.Fatal("the round was admitted at a capacity of zero")
+			}
+			if finishSamples(2*minShedDuration, false); controller.FindRefusal(round) == nil {
+				t.Fatal("the round was readmitted at a capacity of zero")
+			}
+			finishSamples(measurementDuration, false)
+			if isAdmitted := controller.FindRefusal(round) == nil && controller.AdmitRound(round) == nil; isAdmitted != isReadmitted {
+				t.Errorf("after a delay of %v, isAdmitted is %t, expected %t", delayedDuration, isAdmitted, isReadmitted)
+			}
+		})
+	}
 }
 
 func TestSheddingEndsWithinTenSecondsOfAShortFault(t *testing.T) {

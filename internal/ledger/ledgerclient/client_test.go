@@ -237,6 +237,18 @@ func TestRetryWaitsForTheRefusalsDelay(t *testing.T) {
 	})
 }
 
+func TestShedOpeningIsReturnedToTheCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retryDelay = DefaultTimeout / 5
+		refusal := apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_DISK, retryDelay, "the round is shed")
+		nodes := &fakeNodes{behaviors: map[string]behavior{"a": func(context.Context) error { return apierror.FromDetail(refusal) }}}
+		_, err := nodes.newClient().OpenAttempt(t.Context(), &pomonav1.OpenAttemptRequest{})
+		if len(nodes.calledNodes) != 1 || apierror.GetRetryDelay(err) != retryDelay {
+			t.Errorf("error is %v after %d calls, expected the refusal after 1", err, len(nodes.calledNodes))
+		}
+	})
+}
+
 func TestClientStopsWhenCanceled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := &fakeNodes{behaviors: map[string]behavior{"a": staySilent, "b": staySilent, "c": staySilent}}

@@ -26,6 +26,8 @@ type callKind struct {
 	isLarge bool
 	// isExempt is set for calls that are few, and must not wait for a retry budget.
 	isExempt bool
+	// maxRetryDelay, unless it is zero, is the longest retry delay that is waited out. The caller gets any other refusal.
+	maxRetryDelay time.Duration
 }
 
 const (
@@ -44,9 +46,11 @@ var (
 	leaseCall = callKind{
 		silenceTimeout: 300 * time.Millisecond, minBackoff: minSmallBackoff, maxBackoff: maxSmallBackoff, isExempt: true,
 	}
-	// openCall is exempt because the refusal of one study's round says nothing about another's.
+	// openCall is exempt because the refusal of one study's round says nothing about another's. A shed round needs a
+	// new request_id.
 	openCall = callKind{
 		silenceTimeout: smallCall.silenceTimeout, minBackoff: minSmallBackoff, maxBackoff: maxSmallBackoff, isExempt: true,
+		maxRetryDelay: time.Second,
 	}
 	// reserveAttemptCall is exempt for the same reason.
 	reserveAttemptCall = callKind{
@@ -105,7 +109,7 @@ func convertResponse[Response any](response any, err error) (*Response, error) {
 }
 
 // retryUntilAnswered is the only retry loop between a caller and the log. It returns a refusal at once if the
-// ledger's retry delay ends after the deadline.
+// ledger's retry delay ends after the deadline, or exceeds maxRetryDelay.
 func (call *pendingCall) retryUntilAnswered(ctx context.Context) (any, error) {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
@@ -131,7 +135,7 @@ func (call *pendingCall) retryUntilAnswered(ctx context.Context) (any, error) {
 		retryDelay := apierror.GetRetryDelay(result.err)
 		if apierror.GetReason(result.err) != apierror.Overloaded {
 			history.unavailableCount++
-		} else if retryDelay >= time.Until(deadline) {
+		} else if retryDelay >= time.Until(deadline) || call.maxRetryDelay > 0 && retryDelay > call.maxRetryDelay {
 			return nil, result.err
 		}
 		if err := transport.Sleep(ctx, retryDelay+backoff-rand.N(backoff/2)); err != nil {

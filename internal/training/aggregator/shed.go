@@ -21,6 +21,9 @@ const (
 	roundBytesPerClient = 8 << 10
 )
 
+// shedRetryDelay is the interval at which a study asks for a slot that the ledger has shed. A refusal writes no log entry.
+const shedRetryDelay = 3 * time.Second
+
 // overloadError ends an attempt because server is short of resource.
 type overloadError struct {
 	server   string
@@ -79,6 +82,15 @@ func getShedDelay(planned plan) time.Duration {
 		return maxRetryDelay
 	}
 	return max(time.Until(planned.nextSlotStart), 0)
+}
+
+// limitShedDelay takes the ledger's retry delay, which lasts until the next slot. A study asks earlier, in case the overload has
+// ended, unless each try would read its model from the overloaded ledger.
+func (runner *studyRunner) limitShedDelay(retryDelay time.Duration) time.Duration {
+	if runner.cachedModelBytes == 0 {
+		return retryDelay
+	}
+	return min(retryDelay, shedRetryDelay)
 }
 
 // shedSlot records an attempt that no client hears of, which is how the researcher learns the reason, and waits

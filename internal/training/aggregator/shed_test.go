@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
@@ -91,5 +93,33 @@ func TestRefusedReservationIsReportedAsShedByTheLedger(t *testing.T) {
 	const expectedReason = "the ledger is overloaded and shed the round; the bottleneck is disk"
 	if refused.reason != expectedReason || result != resultShed {
 		t.Errorf("reason is %q with result %q, expected %q with %q", refused.reason, result, expectedReason, resultShed)
+	}
+}
+
+// sheddingLedger sheds the first round for an hour.
+type sheddingLedger struct {
+	pomonav1connect.LedgerServiceClient
+	hasShed atomic.Bool
+}
+
+func (ledger *sheddingLedger) OpenAttempt(ctx context.Context, request *pomonav1.OpenAttemptRequest) (*pomonav1.OpenAttemptResponse, error) {
+	if !ledger.hasShed.Swap(true) {
+		return nil, apierror.FromDetail(apierror.NewOverloadDetail(pomonav1.Resource_RESOURCE_DISK, time.Hour, "refused"))
+	}
+	return ledger.LedgerServiceClient.OpenAttempt(ctx, request)
+}
+
+func TestRoundThatTheLedgerShedsIsRetriedInItsSlot(t *testing.T) {
+	t.Parallel()
+	cluster, startTime := startCluster(t), time.Now().Truncate(time.Second)
+	cluster.startAggregator(t, "only", func(started *aggregator) { started.ledger = &sheddingLedger{LedgerServiceClient: started.ledger} })
+	study := cluster.createStudy(t, "shed", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
+		spec.Period, spec.StartTime = durationpb.New(time.Hour), timestamppb.New(startTime)
+	})
+	if slotStart := study.waitForAttempt(nil).GetScheduledStart().AsTime(); slotStart.Sub(startTime).Abs() > time.Minute {
+		t.Errorf("the attempt is of the slot at %v, expected that at %v", slotStart, startTime)
+	}
+	if delay := new(studyRunner).limitShedDelay(time.Minute); delay != time.Minute {
+		t.Errorf("a study without a cached model waits for %v, expected the ledger's 1m0s", delay)
 	}
 }

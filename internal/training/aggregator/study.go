@@ -206,7 +206,7 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 		runner.confirmAbort(ctx)
 		if retryDelay := apierror.GetRetryDelay(err); retryDelay > 0 {
 			// The ledger has shed the slot, and recorded the reason.
-			return transport.Sleep(idleCtx, retryDelay)
+			return transport.Sleep(idleCtx, runner.limitShedDelay(retryDelay))
 		}
 		return runner.waitBeforeRetry(idleCtx, planned)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -52,7 +53,13 @@ type Agent struct {
 }
 
 // NewAgent returns the agent of a certificate with the role "client". It makes no connection yet.
+//
+// If GOMAXPROCS is 1, it sets it to 2. The agent's calls would otherwise wait about 10 ms for a trainer's goroutine, and so show
+// the service whether one patient is still being computed.
 func NewAgent(config Config) (*Agent, error) {
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(2)
+	}
 	options, err := config.buildAgentOptions()
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -63,4 +64,16 @@ func TestSharedDeploymentReloadsCertificates(t *testing.T) {
 		return bytes.Equal(options.Identity.GetCredential().EncodeCertificatePEM(), renewed.EncodeCertificatePEM()) &&
 			testutil.Must(config.ReadManifest(source.ManifestPath)).Sequence == successor.Sequence
 	})
+}
+
+func TestAgentKeepsAThreadBesideItsTrainer(t *testing.T) {
+	config := loadAgentConfig(t, identitytest.NewDeployment(t, identity.DeploymentOptions{}), "client/hospital-0/agent")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for initialCount, expectedCount := range map[int]int{1: 2, 3: 3} {
+		runtime.GOMAXPROCS(initialCount)
+		testutil.Must(NewAgent(config)).Close()
+		if threadCount := runtime.GOMAXPROCS(0); threadCount != expectedCount {
+			t.Errorf("GOMAXPROCS went from %d to %d, expected %d", initialCount, threadCount, expectedCount)
+		}
+	}
 }

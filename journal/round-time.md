@@ -58,7 +58,7 @@ postpones, at most twice for each start of the program. That shows that the trai
 
 One cost stays. In a study without a period, a stall of a trainer with a declared time can span the next attempt, and so miss two rounds instead of one.
 
-The last find also showed an older leak of the same kind, which is open: the agent follows the lease during training, and on one processor a Go trainer's plain loop delays that call by up to 13 ms.
+The last find also showed an older leak of the same kind, in [the call that follows the lease](bugs/trainer-delays-calls-on-one-processor.md).
 
 ## Options
 

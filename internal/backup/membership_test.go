@@ -82,6 +82,17 @@ func TestRemovedNodeOutlivesARestore(t *testing.T) {
 	}
 }
 
+func TestDrainedNodeIsNoMemberOfARestore(t *testing.T) {
+	t.Parallel()
+	cluster := startWithAddedNode(t)
+	testutil.Must(cluster.runCommand("admin", "node", "drain", "1"))
+	cluster.destroyLedger()
+	testutil.Must(cluster.prepareRestore())
+	testutil.RequireErrorText(t, cluster.applyRestore(cluster.LedgerNodes[0]), "node 1 was not a member")
+	cluster.restoreNodes(cluster.LedgerNodes[1:])
+	cluster.createPolicy("later")
+}
+
 func TestSecondRestoreOmitsANodeThatTheFirstLeftOut(t *testing.T) {
 	t.Parallel()
 	cluster := startWithAddedNode(t)

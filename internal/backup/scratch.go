@@ -30,6 +30,10 @@ import (
 // runWithScratchSpace calls run with a function that loads key spaces into a temporary directory, so that a ledger's
 // history may be larger than memory. It deletes the directory afterwards.
 func runWithScratchSpace(ctx context.Context, run func(context.Context, replay.LoadFunc) error) error {
+	return runOnFileSystem(ctx, vfs.Default, run)
+}
+
+func runOnFileSystem(ctx context.Context, fileSystem vfs.FS, run func(context.Context, replay.LoadFunc) error) error {
 	directory, lock, err := createScratchDirectory()
 	if err != nil {
 		return err
@@ -38,7 +42,7 @@ func runWithScratchSpace(ctx context.Context, run func(context.Context, replay.L
 	defer os.RemoveAll(directory)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// After a failure of the disk, a write may block for good.
+	// After a failure of the disk, Open or a write may block for good.
 	results := make(chan error, 1)
 	reportResult := func(err error) {
 		select {
@@ -46,15 +50,17 @@ func runWithScratchSpace(ctx context.Context, run func(context.Context, replay.L
 		default:
 		}
 	}
-	disk, err := pebbledisk.Open(vfs.Default, directory, slog.Default(), func(err error) {
+	reportDiskFailure := func(err error) {
 		reportResult(fmt.Errorf("temporary directory %s: %w; set TMPDIR to one with room for the ledger", directory, err))
-	})
-	if err != nil {
-		return err
 	}
-	var storeCount atomic.Uint32
 	go func() {
-		err := run(ctx, func(snapshot replay.Snapshot) (statestore.Store, error) {
+		disk, err := pebbledisk.Open(fileSystem, directory, slog.Default(), reportDiskFailure)
+		if err != nil {
+			reportDiskFailure(err)
+			return
+		}
+		var storeCount atomic.Uint32
+		err = run(ctx, func(snapshot replay.Snapshot) (statestore.Store, error) {
 			store := &scratchStore{disk: disk, prefix: binary.BigEndian.AppendUint32(nil, storeCount.Add(1))}
 			return store, importChunks(snapshot.Group.GetChunks(), snapshot.ReadChunk, store.writePairs)
 		})

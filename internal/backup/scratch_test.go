@@ -7,8 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -74,4 +77,15 @@ func TestScratchDirectoryOfAKilledCommandIsDeleted(t *testing.T) {
 	if config.IsMissingFile(running) || !config.IsMissingFile(killed) {
 		t.Errorf("%s is missing or %s exists, expected only the locked directory to remain", running, killed)
 	}
+}
+
+func TestFullScratchDirectoryFailsTheCommand(t *testing.T) {
+	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	err := runOnFileSystem(t.Context(), fileSystem, func(context.Context, replay.LoadFunc) error { return nil })
+	testutil.RequireErrorText(t, err, "no space left on device; set TMPDIR")
 }

@@ -174,7 +174,7 @@ func (replica *Replica) probeVoters() (silentIDs []uint64) {
 		switch {
 		case nodeID == replica.nodeID:
 		case slices.Contains(membership.Absent, nodeID):
-			replica.send(nodeID, &wire.ProbeRequest{})
+			replica.sendOnEveryRoute(nodeID, membership.Voters, &wire.ProbeRequest{})
 		case replica.isLost(nodeID):
 			suspectIDs = append(suspectIDs, nodeID)
 		default:
@@ -221,7 +221,7 @@ func (replica *Replica) proposeAbsence(absentIDs []uint64) {
 	replica.proposeMembership(raftpb.ConfChangeUpdateNode, raft.None, membership)
 }
 
-func (replica *Replica) handleProbeRequest(sender *peer, request *wire.ProbeRequest) {
+func (replica *Replica) handleProbeRequest(sender *peer, request *wire.ProbeRequest, relayID uint64) {
 	response := &wire.ProbeResponse{}
 	for _, nodeID := range request.Suspects {
 		if nodeID == replica.nodeID || !replica.log.getLatestMembership().HasVoter(nodeID) {
@@ -237,7 +237,7 @@ func (replica *Replica) handleProbeRequest(sender *peer, request *wire.ProbeRequ
 			response.Silent = append(response.Silent, nodeID)
 		}
 	}
-	replica.send(sender.nodeID, response)
+	replica.sendThroughRelay(relayID, sender.nodeID, response)
 }
 
 func (replica *Replica) handleProbeResponse(sender *peer, response *wire.ProbeResponse) {

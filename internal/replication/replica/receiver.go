@@ -63,7 +63,7 @@ func (replica *Replica) startEmptyTransfer() { replica.receiver = &receiver{isCo
 func (replica *Replica) sendTransferRequest() {
 	request := replica.receiver.request
 	request.Offset = uint64(len(replica.receiver.parts))
-	replica.send(replica.receiver.sourceID, &request)
+	replica.sendThroughRelay(replica.findTransferRelay(replica.receiver.sourceID), replica.receiver.sourceID, &request)
 }
 
 func (replica *Replica) tickReceiver() {

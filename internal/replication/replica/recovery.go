@@ -169,7 +169,7 @@ func (replica *Replica) sendRecoveryRequests() {
 	request := &wire.RecoveryRequest{Nonce: replica.nonce, Round: replica.recovery.round}
 	recipientIDs := mergeNodeIDs(replica.listRequiredPeers(), replica.listOmittedPeers(), replica.seedPeers)
 	for _, nodeID := range excludeNodeID(recipientIDs, replica.nodeID) {
-		replica.send(nodeID, request)
+		replica.sendOnEveryRoute(nodeID, recipientIDs, request)
 	}
 }
 
@@ -267,7 +267,7 @@ func (replica *Replica) hasBarrier(peer *peer) bool {
 }
 
 func (replica *Replica) sendRecoveryResponse(recipient *peer) {
-	replica.send(recipient.nodeID, &wire.RecoveryResponse{
+	replica.sendThroughRelay(recipient.requestRelayID, recipient.nodeID, &wire.RecoveryResponse{
 		Request:    recipient.recoveryRequest,
 		Nonce:      replica.nonce,
 		Term:       replica.hardState.Term,

@@ -115,6 +115,9 @@ type peer struct {
 	// stop is nil unless the peer has announced a clean stop.
 	stop   *witnessedStop
 	probes probeState
+	// requestRelayID is the relay of the peer's last recovery or transfer request, and responseRelayID that of its last
+	// recovery response. Zero is the direct link.
+	requestRelayID, responseRelayID uint64
 
 	// The fields below are from the last accepted Raft message.
 	activeUntilTick int64
@@ -232,7 +235,10 @@ func (replica *Replica) Tick() {
 }
 
 // Step handles a message from a peer.
-func (replica *Replica) Step(message *wire.Message) {
+func (replica *Replica) Step(message *wire.Message) { replica.stepMessage(message, 0) }
+
+// stepMessage takes the peer that has relayed message, or zero.
+func (replica *Replica) stepMessage(message *wire.Message, relayID uint64) {
 	if message.From == replica.nodeID || replica.environment.IsExcused(message.From) {
 		return
 	}
@@ -248,12 +254,17 @@ func (replica *Replica) Step(message *wire.Message) {
 			sender.appliedIndex, sender.latency = message.AppliedIndex, message.Latency
 			replica.stepRaft(body)
 		}
+	case *wire.Relayed:
+		replica.handleRelayed(sender, body.Message)
 	case *wire.RecoveryRequest:
+		sender.requestRelayID = relayID
 		replica.abandonStoppedLeader(sender.nodeID)
 		replica.handleRecoveryRequest(sender, *body)
 	case *wire.RecoveryResponse:
+		sender.responseRelayID = relayID
 		replica.handleRecoveryResponse(sender.nodeID, body)
 	case *wire.TransferRequest:
+		sender.requestRelayID = relayID
 		replica.handleTransferRequest(sender, body)
 	case *wire.TransferChunk:
 		replica.handleTransferChunk(body)
@@ -266,7 +277,7 @@ func (replica *Replica) Step(message *wire.Message) {
 	case *wire.UnrecoveredStop:
 		sender.noteIncarnation(body.Nonce, true)
 	case *wire.ProbeRequest:
-		replica.handleProbeRequest(sender, body)
+		replica.handleProbeRequest(sender, body, relayID)
 	case *wire.ProbeResponse:
 		replica.handleProbeResponse(sender, body)
 	case *wire.StopReceipt:
@@ -316,12 +327,16 @@ func (replica *Replica) countTask(queue Queue, done func()) func() {
 }
 
 func (replica *Replica) send(to uint64, body any) {
+	replica.environment.Send(replica.makeMessage(to, body))
+}
+
+func (replica *Replica) makeMessage(to uint64, body any) *wire.Message {
 	recipient, isBulk := replica.getPeer(to), false
 	if message, isRaft := body.(*raftpb.Message); isRaft {
 		replica.attachCommitIndex(message)
 		isBulk = message.GetType() == raftpb.MsgApp && recipient.appends.lastBulkIndex != 0
 	}
-	replica.environment.Send(&wire.Message{
+	return &wire.Message{
 		GroupID:      uint32(replica.group),
 		From:         replica.nodeID,
 		To:           to,
@@ -331,7 +346,7 @@ func (replica *Replica) send(to uint64, body any) {
 		Latency:      replica.handover.latency,
 		Body:         body,
 		IsBulk:       isBulk,
-	})
+	}
 }
 
 func (replica *Replica) getPeer(nodeID uint64) *peer {

@@ -139,7 +139,7 @@ func (replica *Replica) sendAnswer(receiver *peer, offset uint64) {
 	chunk := source.latestChunk
 	if source.latestOffset = offset; offset == 0 && (replica.environment.GetClusterVersion() < clusterversion.Fourth ||
 		uint64((&wire.Message{Body: chunk}).EstimateSize()) <= 2*source.answerBytes) {
-		replica.send(receiver.nodeID, chunk)
+		replica.sendThroughRelay(receiver.requestRelayID, receiver.nodeID, chunk)
 		return
 	}
 	if source.encodedChunk == nil {
@@ -151,7 +151,7 @@ func (replica *Replica) sendAnswer(receiver *peer, offset uint64) {
 		data = data[:source.answerBytes]
 	}
 	if len(data) > 0 {
-		replica.send(receiver.nodeID,
+		replica.sendThroughRelay(receiver.requestRelayID, receiver.nodeID,
 			&wire.TransferPart{TransferID: chunk.TransferID, Sequence: chunk.Sequence, Offset: offset, ChunkBytes: chunkBytes, Data: data})
 	}
 }

@@ -23,7 +23,7 @@ type Message struct {
 	Latency      time.Duration
 	// Body is a *raftpb.Message, *RecoveryRequest, *RecoveryResponse,
 	// *TransferRequest, *TransferChunk, *TransferPart, *StateHash, *StopNotice, *StopReceipt, *UnrecoveredStop,
-	// *ProbeRequest, *ProbeResponse or Datagram, or nil to deliver only IssuedToken.
+	// *ProbeRequest, *ProbeResponse, *Relayed or Datagram, or nil to deliver only IssuedToken.
 	Body any
 	// IsBulk makes a Raft message take the connection for large entries. It is not encoded.
 	IsBulk bool
@@ -114,6 +114,7 @@ const (
 	kindTransferPart
 	// kindPartRequest is a TransferRequest with an Offset, and without the fields that describe the log.
 	kindPartRequest
+	kindRelayed
 )
 
 // EstimateSize returns roughly the memory that message retains, in bytes.
@@ -126,6 +127,8 @@ func (message *Message) EstimateSize() int {
 		size += len(body)
 	case *raftpb.Message:
 		entries = body.GetEntries()
+	case *Relayed:
+		size += body.Message.EstimateSize()
 	case *TransferPart:
 		size += len(body.Data)
 	case *TransferChunk:
@@ -179,6 +182,8 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		return appendTransferPart(AppendIntegers(buffer, kindTransferPart), body)
 	case *StateHash:
 		return AppendBytes(AppendIntegers(buffer, kindStateHash, body.Index), body.Digest[:])
+	case *Relayed:
+		return appendRelayed(AppendIntegers(buffer, kindRelayed), body)
 	case Datagram:
 		return AppendBytes(AppendIntegers(buffer, kindDatagram), body)
 	default:
@@ -190,6 +195,14 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 // from to node to.
 func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 	decoder := NewDecoder(data)
+	message := decoder.readMessage(from, to, kindRelayed)
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	return message, nil
+}
+
+func (decoder *Decoder) readMessage(from, to, maxKind uint64) *Message {
 	message := &Message{
 		GroupID:      uint32(decoder.ReadBounded("group ID", math.MaxUint32)),
 		From:         from,
@@ -199,7 +212,7 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		AppliedIndex: decoder.ReadInteger(),
 		Latency:      time.Duration(decoder.ReadBounded("latency", math.MaxUint32)) * time.Millisecond,
 	}
-	switch decoder.ReadBounded("message kind", kindPartRequest) {
+	switch decoder.ReadBounded("message kind", maxKind) {
 	case kindRaft:
 		message.Body = decoder.readRaftMessage(from, to)
 	case kindRecoveryRequest:
@@ -236,11 +249,10 @@ func DecodeMessage(data []byte, from, to uint64) (*Message, error) {
 		message.Body = decoder.readStateHash()
 	case kindDatagram:
 		message.Body = Datagram(decoder.ReadBytes())
+	case kindRelayed:
+		message.Body = decoder.readRelayed()
 	}
-	if err := decoder.Finish(); err != nil {
-		return nil, err
-	}
-	return message, nil
+	return message
 }
 
 func appendRecoveryResponse(buffer []byte, response *RecoveryResponse) []byte {

@@ -71,9 +71,11 @@ func (decoder *Decoder) readPartRequest() *TransferRequest {
 
 // IsTransfer reports whether message carries a transfer's data.
 func (message *Message) IsTransfer() bool {
-	switch message.Body.(type) {
+	switch body := message.Body.(type) {
 	case *TransferChunk, *TransferPart:
 		return true
+	case *Relayed:
+		return body.Message.IsTransfer()
 	}
 	return false
 }

@@ -45,6 +45,7 @@ func listSampleMessages(t testing.TB) []*Message {
 		},
 		&TransferRequest{TransferID: 1, Sequence: 2, CommitIndex: 3, Last: Position{Index: 4, Term: 5}},
 		&TransferRequest{TransferID: 1, Sequence: 2, Offset: 3},
+		&Relayed{Message: &Message{GroupID: 7, From: 3, To: 4, IssuedToken: 5, Body: &RecoveryRequest{Nonce: 1, Round: 2}}},
 		&TransferPart{TransferID: 1, Sequence: 2, Offset: 3, ChunkBytes: 9, Data: []byte("part")},
 		&TransferChunk{
 			TransferID: 1, Sequence: 2, Term: 5, CommitIndex: 6, Last: Position{Index: 9, Term: 4}, Previous: Position{Index: 7, Term: 3},

@@ -45,6 +45,8 @@ var (
 		"-seeds=99")
 	outageSimulation = newTestCheck("the outage simulation", "../simulation", `seed \d+ at .*`,
 		"-test.run=^TestReplication.*(Outages|Stall)", "-test.failfast", "-seeds=600")
+	cutLinkSimulation = newTestCheck(
+		"the simulation of a cut link", "../simulation", `seed \d+ at .*`, "-test.run=^TestReplication.*CutLink", "-seeds=99")
 	mergeSimulation = newTestCheck(
 		"the merge simulation", "../simulation", `seed \d+ at .*`, "-test.run=^TestMerges", "-seeds=99")
 	archiveSimulation = newTestCheck(

@@ -43,8 +43,8 @@ func (*historyWorkload) CheckCommand(uint32, []byte, []byte, statestore.StateMac
 }
 func (workload *historyWorkload) IsFinished() bool { return workload.isFinished }
 
-// expectStall takes a history whose faults name the nodes 1 to voterCount, of which the first leads.
-func expectStall(t *testing.T, voterCount int, script ...scriptedFault) {
+// runHistory takes faults that name the nodes 1 to voterCount, of which the first leads. It reports whether the group resumes.
+func runHistory(voterCount int, script ...scriptedFault) (hasResumed bool) {
 	stall := &Stall{VoterCount: voterCount, Delay: historyDuration}
 	chooseLeader := scriptedFault{-stallStart, func(simulation *Simulation, _ time.Duration) {
 		simulation.groups[0].preferredLeader = 1
@@ -56,7 +56,17 @@ func expectStall(t *testing.T, voterCount int, script ...scriptedFault) {
 		Seed: 1, Groups: []statestore.OpenFunc{testmachine.Open}, Stall: stall, FaultDuration: stall.GetDuration(),
 		Workload: &historyWorkload{script: append(script, chooseLeader)},
 	}))
-	testutil.ExpectFailure(t, report.Counters["stall/waited"] > 0, "a majority runs and commits nothing for %v", resumeTimeout)
+	return report.Counters["stall/resumed"] > 0
+}
+
+func expectStall(t *testing.T, voterCount int, script ...scriptedFault) {
+	testutil.ExpectFailure(t, !runHistory(voterCount, script...), "a majority runs and commits nothing for %v", resumeTimeout)
+}
+
+func requireResumption(t *testing.T, voterCount int, script ...scriptedFault) {
+	if !runHistory(voterCount, script...) {
+		t.Errorf("a majority runs and commits nothing for %v", resumeTimeout)
+	}
 }
 
 // This test shows an open bug, and is expected to fail: an absent voter cannot replace a present one.
@@ -69,14 +79,20 @@ func TestFourOfFiveNodesResumeAfterTwoWereAbsent(t *testing.T) {
 		scriptedFault{4 * time.Second, func(simulation *Simulation, remainingTime time.Duration) { simulation.getNode(1).crash(remainingTime) }})
 }
 
-// This test shows an open bug, and is expected to fail: no voter relays a recovery.
-func TestRestartedNodesRecoverAcrossACutLink(t *testing.T) {
-	expectStall(t, 5,
+func TestAbsentNodesAreReadmittedAcrossACutLink(t *testing.T) {
+	requireResumption(t, 5,
 		scriptedFault{0, func(simulation *Simulation, _ time.Duration) {
-			for _, cut := range []link{{1, 3}, {1, 4}, {2, 3}, {2, 4}} {
-				end := simulation.config.FaultDuration
-				simulation.network.cutEnds[cut], simulation.network.cutEnds[link{cut.to, cut.from}] = end, end
-			}
+			simulation.getNode(3).crash(5 * time.Second)
+			simulation.getNode(4).crash(5 * time.Second)
+		}},
+		scriptedFault{4 * time.Second, func(simulation *Simulation, _ time.Duration) { simulation.cutLinks([]uint64{1, 2}, []uint64{3, 4}) }},
+		scriptedFault{10 * time.Second, func(simulation *Simulation, remainingTime time.Duration) { simulation.getNode(2).crash(remainingTime) }})
+}
+
+func TestRestartedNodesRecoverAcrossACutLink(t *testing.T) {
+	requireResumption(t, 5,
+		scriptedFault{0, func(simulation *Simulation, _ time.Duration) {
+			simulation.cutLinks([]uint64{1, 2}, []uint64{3, 4})
 			simulation.getNode(3).crash(0)
 			simulation.getNode(4).crash(0)
 		}},

@@ -79,6 +79,8 @@ func (simulation *Simulation) scheduleDelivery(data []byte, from, to uint64) {
 // classifyMessage names the short protocol step that message belongs to, if any.
 func classifyMessage(message *wire.Message) string {
 	switch body := message.Body.(type) {
+	case *wire.Relayed:
+		return classifyMessage(body.Message)
 	case *wire.RecoveryResponse:
 		return "recovery"
 	case *wire.StopReceipt, *wire.UnrecoveredStop:

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -95,12 +96,18 @@ func (simulated *simulatedReplica) GetClusterVersion() uint32 {
 	}
 }
 
-// observeMessage records the replica's promises, and checks that a node of version 3 could decode message.
+// observeMessage records the replica's promises, and checks that a node of the cluster version could decode message.
 func (simulated *simulatedReplica) observeMessage(message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.ProbeRequest:
 		if simulated.GetClusterVersion() < clusterversion.Fourth {
 			simulated.node.simulation.Fail(fmt.Errorf("node %d sent a probe at cluster version 3", message.From))
+		}
+	case *wire.Relayed:
+		if simulated.GetClusterVersion() < clusterversion.Fifth {
+			simulated.node.simulation.Fail(fmt.Errorf("node %d sent a relayed message below cluster version 5", message.From))
+		} else if body.Message.From != message.From {
+			simulated.node.simulation.IncrementCounter("relayed/" + cmp.Or(classifyMessage(body.Message), "other"))
 		}
 	case *raftpb.Message:
 		promised := wire.Position{Index: body.GetIndex(), Term: body.GetTerm()}
@@ -146,6 +153,16 @@ func (simulation *Simulation) isolateNodes(side []uint64, duration time.Duration
 				end := simulation.now + duration
 				simulation.network.cutEnds[link{nodeID, other.id}], simulation.network.cutEnds[link{other.id, nodeID}] = end, end
 			}
+		}
+	}
+}
+
+// cutLinks cuts every link between a node of side and one of otherSide, until the faults stop.
+func (simulation *Simulation) cutLinks(side, otherSide []uint64) {
+	for _, nodeID := range side {
+		for _, otherID := range otherSide {
+			end := simulation.config.FaultDuration
+			simulation.network.cutEnds[link{nodeID, otherID}], simulation.network.cutEnds[link{otherID, nodeID}] = end, end
 		}
 	}
 }

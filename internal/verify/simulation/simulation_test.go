@@ -244,6 +244,19 @@ func TestReplicationEndsAStallAfterOnlyCleanStops(t *testing.T) {
 	}, "stall/resumed recovery/present_voters")
 }
 
+// Any number of voters restart while two sites reach each other only through a third, and up to a minority lose their disks.
+func TestReplicationResumesAfterRestartsAcrossACutLink(t *testing.T) {
+	checkSeeds(t, func(seed uint64) simulation.Config {
+		random := rand.New(rand.NewPCG(seed, 1))
+		config, stall := makeConfig(seed), simulation.Stall{VoterCount: 3 + 2*random.IntN(2), CutsLinks: true, IsClean: seed%4 == 0, MustResume: true}
+		stall.RestartCount, stall.Delay = 1+random.IntN(stall.VoterCount), time.Duration(random.Int64N(int64(4*time.Second)))
+		stall.LostDiskCount = random.IntN(min(stall.RestartCount, stall.VoterCount/2) + 1)
+		config.Stall, config.FaultDuration = &stall, stall.GetDuration()
+		config.Workload = &keyValueWorkload{probeTime: stall.GetResumeDeadline() - time.Second}
+		return config
+	}, "stall/resumed fault/old_disk fault/empty_disk recovery/all_voters recovery/barrier relayed/recovery relayed/log_transfer relayed/snapshot")
+}
+
 func TestLedgerKeepsItsPromisesUnderFaults(t *testing.T) {
 	checkSeeds(t, ledgerworkload.MakeConfig, replicationCounters+`
 		aborted/superseded_false aborted/superseded_true admit/partial

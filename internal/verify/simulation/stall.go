@@ -28,6 +28,8 @@ type Stall struct {
 	DestroysNode bool
 	// HandsOver makes the first nodes stop cleanly, and every leader then hand over, as it does before its own clean stop.
 	HandsOver bool
+	// CutsLinks separates two minorities at the first event. The remaining voter reaches both.
+	CutsLinks bool
 	// IsSilent makes the nodes that are down refuse no connection.
 	IsSilent                          bool
 	IsClean, IsReboot, HasBootRecords bool
@@ -73,6 +75,10 @@ func (simulation *Simulation) startStall() {
 			}
 		}
 	})
+	if stall.CutsLinks {
+		sideIDs, minorityCount := simulation.groups[0].drawVoters(), stall.VoterCount/2
+		simulation.Schedule(stallStart, func() { simulation.cutLinks(sideIDs[:minorityCount], sideIDs[minorityCount:][:minorityCount]) })
+	}
 	if stall.HandsOver {
 		simulation.Schedule(stallStart+stall.Delay/2, simulation.resignLeaderships)
 	}

@@ -16,6 +16,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgertest"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -306,27 +307,53 @@ func TestCallsPassACutLinkThroughAnotherNode(t *testing.T) {
 	f.checkBudget(position, 0, costUnits)
 }
 
-// This test shows an open bug, and is expected to fail: the catalog's leader asks no other node whether one is dead.
+// The catalog's leader misses the cut node no later than the stopped one, so it would move both replicas.
 func TestNodeThatOthersReachIsNotReplaced(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, separatedTopology)
 	client := f.NewClient("operator/admin", 1)
-	f.StopNodes(catalogNodeID)
+	f.StopNodes(catalogNodeID, decisionNodeID)
 	server := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(server.Close)
 	settings := f.Configs[catalogNodeID-1].Ledger
-	settings.Nodes[shardNodeID-1].Address, settings.ReplaceAfterS = server.Listener.Addr().String(), 1
+	settings.Nodes[shardNodeID-1].Address, settings.ReplaceAfterS = server.Listener.Addr().String(), 10
 	f.StartNodes(catalogNodeID)
-	isLeaving := func() bool {
-		return slices.ContainsFunc(testutil.Must(client.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups, func(group *pomonav1.GroupStatus) bool {
-			return group.Kind == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD && group.Index == 2 &&
-				!slices.ContainsFunc(group.Replicas, func(replica *pomonav1.ReplicaStatus) bool { return replica.NodeId == shardNodeID && !replica.Leaving })
+	var groups []*pomonav1.GroupStatus
+	isLeaving := func(kind pomonav1.GroupKind, nodeID uint64) bool {
+		return slices.ContainsFunc(groups, func(group *pomonav1.GroupStatus) bool {
+			return group.Kind == kind &&
+				slices.ContainsFunc(group.Replicas, func(replica *pomonav1.ReplicaStatus) bool { return replica.NodeId == nodeID && replica.Leaving })
 		})
 	}
-	for deadline := time.Now().Add(2 * time.Minute); !isLeaving() && time.Now().Before(deadline); {
-		time.Sleep(100 * time.Millisecond)
+	testutil.WaitUntil(t, "the stopped node's replica moves", func() bool {
+		groups = testutil.Must(client.GetStatus(f.ctx, &pomonav1.GetStatusRequest{})).Groups
+		return isLeaving(pomonav1.GroupKind_GROUP_KIND_DECISION, decisionNodeID)
+	})
+	if isLeaving(pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD, shardNodeID) {
+		t.Errorf("the replica of the running node %d is moved", shardNodeID)
 	}
-	testutil.ExpectFailure(t, isLeaving(), "the replica of the running node %d is moved", shardNodeID)
+}
+
+// GetReadiness is derived from one node's own status. Node 4 reaches the leader only through node 5, and voter 3 is down.
+func TestNodeReportsTheDelaysOfALeaderBehindACutLink(t *testing.T) {
+	t.Parallel()
+	voters := []uint64{1, 2, 3}
+	cluster := ledgertest.Start(t, localcluster.Topology{
+		LedgerNodeCount: 5, ReplicaCount: 3, ShardCount: 1, DecisionGroupCount: 1,
+		Placement: &config.Placement{Shards: [][]uint64{voters}, DecisionGroups: [][]uint64{voters}, Catalog: voters},
+	})
+	cluster.StopNodes(3, 4)
+	for index := range 2 {
+		server := httptest.NewServer(http.NotFoundHandler())
+		t.Cleanup(server.Close)
+		cluster.Configs[3].Ledger.Nodes[index].Address = server.Listener.Addr().String()
+	}
+	cluster.StartNodes(4)
+	client := cluster.NewClient("operator/admin", 4)
+	testutil.WaitUntil(t, "node 4 reports the leader's wait for node 3", func() bool {
+		status, err := client.GetStatus(t.Context(), &pomonav1.GetStatusRequest{})
+		return err == nil && !status.Nodes[0].Reachable && !status.Nodes[1].Reachable && status.Groups[0].Replicas[2].WriteDelayMs > 0
+	})
 }
 
 func TestFirstStatusAfterACutLinkNamesTheLeader(t *testing.T) {

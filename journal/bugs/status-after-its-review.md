@@ -9,4 +9,4 @@ A model tester found these in the fixes for [a stalled disk](status-passes-stall
 | With no link between nine nodes, `status` said that no node had answered. This was a regression. | It asked the sides in turn, for 2.5 s each. | It asks eight at a time. At its deadline, a node whose address answers counts as cut off. | `TestStatusAtItsDeadlineCountsTheUnaskedNodesAsCutOff` |
 | With two absent nodes, of which one had restarted, the advised excuse did not end the wait. | The excuse makes every absent voter count, so the recovery then awaited the other one. | The advice names that node too. | `TestAdviceForAGroupWithoutALeader` |
 
-`agent check` still takes one connected node's answer, so it can miss the second case.
+`agent check` still takes one connected node's answer, so it could miss the second case, [until that node asked through others](cut-link-replaces-healthy-node.md).

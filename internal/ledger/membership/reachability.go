@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -22,6 +23,8 @@ const (
 type reachability struct {
 	// failureTimes has the time of the first survey that each node has missed since its last answer.
 	failureTimes map[uint64]time.Time
+	// silenceTimes is like failureTimes, but an answer to another node counts too.
+	silenceTimes map[uint64]time.Time
 	// surveyTime is when the last survey ended.
 	surveyTime time.Time
 	// hasNewSurvey is set from the end of a survey until consumeCompleteSurvey.
@@ -48,25 +51,40 @@ func (manager *Manager) findOutages(ctx context.Context, known *reachability, is
 	if now := time.Now(); known.surveyTime.IsZero() {
 		known.surveyTime = now
 	} else if now.Sub(known.surveyTime) >= interval {
-		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-		defer cancel()
-		descriptions, failureTimes := manager.Router.SurveyNodes(ctx), map[uint64]time.Time{}
-		for _, node := range manager.Placements.ListNodes() {
-			if failureTime, found := known.failureTimes[node.Id]; descriptions[node.Id] == nil && found {
-				failureTimes[node.Id] = failureTime
-			} else if descriptions[node.Id] == nil {
-				failureTimes[node.Id] = now
-			}
-		}
-		known.failureTimes, known.surveyTime, known.hasNewSurvey = failureTimes, time.Now(), true
+		failedIDs, silentIDs := manager.listMissingNodes(ctx)
+		known.failureTimes, known.silenceTimes = carryTimes(known.failureTimes, failedIDs, now), carryTimes(known.silenceTimes, silentIDs, now)
+		known.surveyTime, known.hasNewSurvey = time.Now(), true
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(known.failureTimes)) {
-		switch duration := known.surveyTime.Sub(known.failureTimes[nodeID]); {
-		case duration >= manager.ReplacementDelay:
+		switch silenceTime, isSilent := known.silenceTimes[nodeID]; {
+		case isSilent && known.surveyTime.Sub(silenceTime) >= manager.ReplacementDelay:
 			outages.DeadIDs = append(outages.DeadIDs, nodeID)
-		case duration >= unreachableDelay:
+		case known.surveyTime.Sub(known.failureTimes[nodeID]) >= unreachableDelay:
 			outages.UnreachableIDs = append(outages.UnreachableIDs, nodeID)
 		}
 	}
 	return outages
+}
+
+// listMissingNodes returns the nodes that do not answer this one, and those of them that answer no other node either.
+func (manager *Manager) listMissingNodes(ctx context.Context) (failedIDs, silentIDs []uint64) {
+	surveyCtx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	descriptions := manager.Router.SurveyNodes(surveyCtx)
+	for _, node := range manager.Placements.ListNodes() {
+		if descriptions[node.Id] == nil {
+			failedIDs = append(failedIDs, node.Id)
+		}
+	}
+	proxied := manager.Router.SurveyThroughProxies(ctx, descriptions, failedIDs)
+	return failedIDs, slices.DeleteFunc(slices.Clone(failedIDs), func(nodeID uint64) bool { return proxied[nodeID] != nil })
+}
+
+// carryTimes returns the time in previous of each of nodeIDs, or now for one that has none.
+func carryTimes(previous map[uint64]time.Time, nodeIDs []uint64, now time.Time) map[uint64]time.Time {
+	times := map[uint64]time.Time{}
+	for _, nodeID := range nodeIDs {
+		times[nodeID] = cmp.Or(previous[nodeID], now)
+	}
+	return times
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -85,10 +86,20 @@ func (router *Router) FindPeer(nodeID uint64) (*Peer, bool) {
 // CallEachPeer calls every other node in parallel, and waits for all calls. The
 // connections are closed afterwards, so that a node stays connected only to
 // those that it works with.
-func (router *Router) CallEachPeer(call func(*Peer)) {
+func (router *Router) CallEachPeer(call func(*Peer)) { router.callPeers(router.listNodeIDs(), call) }
+
+func (router *Router) listNodeIDs() (nodeIDs []uint64) {
+	for _, node := range router.options.Placements.ListNodes() {
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	return nodeIDs
+}
+
+// callPeers is CallEachPeer for those of nodeIDs that are in the placement.
+func (router *Router) callPeers(nodeIDs []uint64, call func(*Peer)) {
 	var running sync.WaitGroup
 	for _, node := range router.options.Placements.ListNodes() {
-		if node.Id == router.options.NodeID {
+		if node.Id == router.options.NodeID || !slices.Contains(nodeIDs, node.Id) {
 			continue
 		}
 		running.Go(func() {

@@ -57,11 +57,7 @@ func (group *group) drawProxyCandidates() (candidateIDs []uint64) {
 		}
 	}
 	addCandidates(placement.ListHosts(placement.FindGroup(options.Placements.GetPlacement(), uint32(group.id))), maxProbedProxyCount/2)
-	var nodeIDs []uint64
-	for _, node := range options.Placements.ListNodes() {
-		nodeIDs = append(nodeIDs, node.Id)
-	}
-	addCandidates(nodeIDs, maxProbedProxyCount)
+	addCandidates(group.router.listNodeIDs(), maxProbedProxyCount)
 	return candidateIDs
 }
 

@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"errors"
-	"sync"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -104,7 +103,10 @@ func newCallResult(id sharding.GroupID, payload []byte, err error) *peerv1.CallR
 }
 
 // ListReplicas implements PeerService.ListReplicas.
-func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest) (*peerv1.ListReplicasResponse, error) {
+func (router *Router) ListReplicas(ctx context.Context, request *peerv1.ListReplicasRequest) (*peerv1.ListReplicasResponse, error) {
+	if nodeIDs := request.GetProxiedNodeIds(); len(nodeIDs) > 0 {
+		return router.describeProxiedNodes(ctx, nodeIDs), nil
+	}
 	response := &peerv1.ListReplicasResponse{
 		ShardCount:         uint32(router.options.Layout.ShardCount),
 		DecisionGroupCount: uint32(router.options.Layout.DecisionGroupCount),
@@ -142,14 +144,7 @@ func (router *Router) ListReplicas(context.Context, *peerv1.ListReplicasRequest)
 // SurveyNodes returns the description of each node that answers before ctx ends.
 func (router *Router) SurveyNodes(ctx context.Context) map[uint64]*peerv1.ListReplicasResponse {
 	local, _ := router.ListReplicas(ctx, nil)
-	descriptions := map[uint64]*peerv1.ListReplicasResponse{router.options.NodeID: local}
-	var mutex sync.Mutex
-	router.CallEachPeer(func(peer *Peer) {
-		if response, err := peer.DescribeNode(ctx); err == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			descriptions[peer.NodeID] = response
-		}
-	})
+	descriptions := router.describePeers(ctx, router.listNodeIDs())
+	descriptions[router.options.NodeID] = local
 	return descriptions
 }

@@ -3,10 +3,12 @@ package service
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/identity"
@@ -42,14 +44,14 @@ func (service *Service) GetStatus(ctx context.Context, request *pomonav1.GetStat
 
 // describeLedger returns the status of the nodes and groups, and the holder of each lease.
 func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatusResponse, []leaseHolder) {
-	ctx, cancel := context.WithTimeout(ctx, groupSurveyTimeout)
+	groupCtx, cancel := context.WithTimeout(ctx, groupSurveyTimeout)
 	defer cancel()
 	ids := service.router.ListGroups()
 	response := &pomonav1.GetStatusResponse{Ready: true, Groups: make([]*pomonav1.GroupStatus, len(ids))}
 	holdersByGroup := make([][]leaseHolder, len(ids))
 	var running sync.WaitGroup
 	for index, id := range ids {
-		running.Go(func() { response.Groups[index], holdersByGroup[index] = service.describeGroup(ctx, id) })
+		running.Go(func() { response.Groups[index], holdersByGroup[index] = service.describeGroup(groupCtx, id) })
 	}
 	nodeCtx, cancelNodeSurvey := context.WithTimeout(ctx, surveyTimeout)
 	defer cancelNodeSurvey()
@@ -61,7 +63,7 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 	response.ClusterVersion, response.ServerVersions = clusterversion.Normalize(current.ClusterVersion), mergeServerVersions(descriptions)
 	response.Ledger = service.manifests.DescribeLedger()
 	response.Ready = response.ClusterVersion >= clusterversion.MinCompatible && response.Ledger.Refusal == ""
-	acknowledgementDelays := make([]map[uint64]uint64, len(ids))
+	acknowledgementDelays := service.fetchAcknowledgementDelays(ctx, ids, response.Groups, descriptions)
 	for _, node := range service.members.Placements.ListNodes() {
 		description, isReachable := descriptions[node.Id]
 		if principal := identity.NewLedgerPrincipal(node.Id).String(); isReachable {
@@ -76,10 +78,6 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 		for _, replica := range description.GetReplicas() {
 			if index, found := slices.BinarySearch(ids, sharding.GroupID(replica.GroupId)); found {
 				response.Groups[index].Replicas = append(response.Groups[index].Replicas, replica.Status)
-				// The status names the leader that confirmed its query, which a deposed one cannot.
-				if node.Id == response.Groups[index].LeaderNodeId {
-					acknowledgementDelays[index] = replica.AcknowledgementDelaysMs
-				}
 			}
 		}
 	}
@@ -102,6 +100,30 @@ func (service *Service) describeLedger(ctx context.Context) (*pomonav1.GetStatus
 		}
 	}
 	return response, slices.Concat(holdersByGroup...)
+}
+
+// fetchAcknowledgementDelays returns the delays that the leader of each of groups reports. It asks a leader that descriptions
+// lacks through other nodes, because that one has confirmed the group's query through a proxy.
+func (service *Service) fetchAcknowledgementDelays(
+	ctx context.Context, ids []sharding.GroupID, groups []*pomonav1.GroupStatus, descriptions map[uint64]*peerv1.ListReplicasResponse,
+) []map[uint64]uint64 {
+	var missingIDs []uint64
+	for _, group := range groups {
+		if group.LeaderNodeId != 0 && descriptions[group.LeaderNodeId] == nil {
+			missingIDs = append(missingIDs, group.LeaderNodeId)
+		}
+	}
+	reached, delays := service.router.SurveyThroughProxies(ctx, descriptions, missingIDs), make([]map[uint64]uint64, len(ids))
+	maps.Copy(reached, descriptions)
+	for nodeID, description := range reached {
+		for _, replica := range description.Replicas {
+			// The status names the leader that confirmed its query, which a deposed one cannot.
+			if index, found := slices.BinarySearch(ids, sharding.GroupID(replica.GroupId)); found && nodeID == groups[index].LeaderNodeId {
+				delays[index] = replica.AcknowledgementDelaysMs
+			}
+		}
+	}
+	return delays
 }
 
 // addWriteDelays adds the leader's delays, which are by voter, to those of group's replicas, and derives that of a commit.

@@ -446,9 +446,12 @@ func (x *Datagram) GetUnknownCallIds() []uint64 {
 }
 
 type ListReplicasRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes that the caller cannot reach. If there are any, the response has only
+	// proxied_nodes. A node of version 4 ignores the field.
+	ProxiedNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=proxied_node_ids,json=proxiedNodeIds,proto3" json:"proxied_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListReplicasRequest) Reset() {
@@ -481,6 +484,13 @@ func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
 	return file_pomona_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
+func (x *ListReplicasRequest) GetProxiedNodeIds() []uint64 {
+	if x != nil {
+		return x.ProxiedNodeIds
+	}
+	return nil
+}
+
 type ListReplicasResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -490,9 +500,11 @@ type ListReplicasResponse struct {
 	// The version of the node's binary.
 	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The other servers that have called the node recently.
-	Callers       []*v1.ServerVersion   `protobuf:"bytes,5,rep,name=callers,proto3" json:"callers,omitempty"`
-	ShedWork      []*v1.ShedWork        `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
-	Archive       *v1.NodeArchiveStatus `protobuf:"bytes,8,opt,name=archive,proto3" json:"archive,omitempty"`
+	Callers  []*v1.ServerVersion   `protobuf:"bytes,5,rep,name=callers,proto3" json:"callers,omitempty"`
+	ShedWork []*v1.ShedWork        `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
+	Archive  *v1.NodeArchiveStatus `protobuf:"bytes,8,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The response of each of proxied_node_ids that has answered the node, by node ID.
+	ProxiedNodes  map[uint64]*ListReplicasResponse `protobuf:"bytes,9,rep,name=proxied_nodes,json=proxiedNodes,proto3" json:"proxied_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +584,13 @@ func (x *ListReplicasResponse) GetShedWork() []*v1.ShedWork {
 func (x *ListReplicasResponse) GetArchive() *v1.NodeArchiveStatus {
 	if x != nil {
 		return x.Archive
+	}
+	return nil
+}
+
+func (x *ListReplicasResponse) GetProxiedNodes() map[uint64]*ListReplicasResponse {
+	if x != nil {
+		return x.ProxiedNodes
 	}
 	return nil
 }
@@ -1105,8 +1124,9 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\v2\x1a.pomona.peer.v1.CallResultR\x06result\x12(\n" +
 	"\x10result_too_large\x18\x05 \x01(\bR\x0eresultTooLarge\x12(\n" +
 	"\x10awaited_call_ids\x18\x06 \x03(\x06R\x0eawaitedCallIds\x12(\n" +
-	"\x10unknown_call_ids\x18\a \x03(\x06R\x0eunknownCallIds\"\x15\n" +
-	"\x13ListReplicasRequest\"\xdc\x02\n" +
+	"\x10unknown_call_ids\x18\a \x03(\x06R\x0eunknownCallIds\"?\n" +
+	"\x13ListReplicasRequest\x12(\n" +
+	"\x10proxied_node_ids\x18\x01 \x03(\x04R\x0eproxiedNodeIds\"\xa0\x04\n" +
 	"\x14ListReplicasResponse\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.pomona.peer.v1.ReplicaR\breplicas\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1115,7 +1135,11 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x122\n" +
 	"\acallers\x18\x05 \x03(\v2\x18.pomona.v1.ServerVersionR\acallers\x120\n" +
 	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x126\n" +
-	"\aarchive\x18\b \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchiveJ\x04\b\a\x10\b\"\x94\x02\n" +
+	"\aarchive\x18\b \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchive\x12[\n" +
+	"\rproxied_nodes\x18\t \x03(\v26.pomona.peer.v1.ListReplicasResponse.ProxiedNodesEntryR\fproxiedNodes\x1ae\n" +
+	"\x11ProxiedNodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12:\n" +
+	"\x05value\x18\x02 \x01(\v2$.pomona.peer.v1.ListReplicasResponseR\x05value:\x028\x01J\x04\b\a\x10\b\"\x94\x02\n" +
 	"\aReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.pomona.v1.ReplicaStatusR\x06status\x12p\n" +
@@ -1176,7 +1200,7 @@ func file_pomona_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_pomona_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_pomona_peer_v1_peer_proto_goTypes = []any{
 	(CallKind)(0),                    // 0: pomona.peer.v1.CallKind
 	(*ExecuteCallRequest)(nil),       // 1: pomona.peer.v1.ExecuteCallRequest
@@ -1195,50 +1219,53 @@ var file_pomona_peer_v1_peer_proto_goTypes = []any{
 	(*ExcusePeerResponse)(nil),       // 14: pomona.peer.v1.ExcusePeerResponse
 	(*ExchangeManifestRequest)(nil),  // 15: pomona.peer.v1.ExchangeManifestRequest
 	(*ExchangeManifestResponse)(nil), // 16: pomona.peer.v1.ExchangeManifestResponse
-	nil,                              // 17: pomona.peer.v1.Replica.AcknowledgementDelaysMsEntry
-	(*v1.Error)(nil),                 // 18: pomona.v1.Error
-	(*v1.ServerVersion)(nil),         // 19: pomona.v1.ServerVersion
-	(*v1.ShedWork)(nil),              // 20: pomona.v1.ShedWork
-	(*v1.NodeArchiveStatus)(nil),     // 21: pomona.v1.NodeArchiveStatus
-	(*v1.ReplicaStatus)(nil),         // 22: pomona.v1.ReplicaStatus
-	(*v1.Policy)(nil),                // 23: pomona.v1.Policy
-	(*v11.Placement)(nil),            // 24: pomona.state.v1.Placement
+	nil,                              // 17: pomona.peer.v1.ListReplicasResponse.ProxiedNodesEntry
+	nil,                              // 18: pomona.peer.v1.Replica.AcknowledgementDelaysMsEntry
+	(*v1.Error)(nil),                 // 19: pomona.v1.Error
+	(*v1.ServerVersion)(nil),         // 20: pomona.v1.ServerVersion
+	(*v1.ShedWork)(nil),              // 21: pomona.v1.ShedWork
+	(*v1.NodeArchiveStatus)(nil),     // 22: pomona.v1.NodeArchiveStatus
+	(*v1.ReplicaStatus)(nil),         // 23: pomona.v1.ReplicaStatus
+	(*v1.Policy)(nil),                // 24: pomona.v1.Policy
+	(*v11.Placement)(nil),            // 25: pomona.state.v1.Placement
 }
 var file_pomona_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: pomona.peer.v1.ExecuteCallRequest.call:type_name -> pomona.peer.v1.Call
 	0,  // 1: pomona.peer.v1.Call.kind:type_name -> pomona.peer.v1.CallKind
 	4,  // 2: pomona.peer.v1.ExecuteCallResponse.result:type_name -> pomona.peer.v1.CallResult
-	18, // 3: pomona.peer.v1.CallResult.error:type_name -> pomona.v1.Error
+	19, // 3: pomona.peer.v1.CallResult.error:type_name -> pomona.v1.Error
 	1,  // 4: pomona.peer.v1.Datagram.request:type_name -> pomona.peer.v1.ExecuteCallRequest
 	4,  // 5: pomona.peer.v1.Datagram.result:type_name -> pomona.peer.v1.CallResult
 	8,  // 6: pomona.peer.v1.ListReplicasResponse.replicas:type_name -> pomona.peer.v1.Replica
-	19, // 7: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
-	20, // 8: pomona.peer.v1.ListReplicasResponse.shed_work:type_name -> pomona.v1.ShedWork
-	21, // 9: pomona.peer.v1.ListReplicasResponse.archive:type_name -> pomona.v1.NodeArchiveStatus
-	22, // 10: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
-	17, // 11: pomona.peer.v1.Replica.acknowledgement_delays_ms:type_name -> pomona.peer.v1.Replica.AcknowledgementDelaysMsEntry
-	23, // 12: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
-	23, // 13: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
-	24, // 14: pomona.peer.v1.WatchCatalogRequest.placement:type_name -> pomona.state.v1.Placement
-	24, // 15: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
-	23, // 16: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
-	1,  // 17: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
-	6,  // 18: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
-	9,  // 19: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
-	15, // 20: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
-	11, // 21: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
-	13, // 22: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
-	3,  // 23: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
-	7,  // 24: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
-	10, // 25: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
-	16, // 26: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
-	12, // 27: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
-	14, // 28: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
-	23, // [23:29] is the sub-list for method output_type
-	17, // [17:23] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 7: pomona.peer.v1.ListReplicasResponse.callers:type_name -> pomona.v1.ServerVersion
+	21, // 8: pomona.peer.v1.ListReplicasResponse.shed_work:type_name -> pomona.v1.ShedWork
+	22, // 9: pomona.peer.v1.ListReplicasResponse.archive:type_name -> pomona.v1.NodeArchiveStatus
+	17, // 10: pomona.peer.v1.ListReplicasResponse.proxied_nodes:type_name -> pomona.peer.v1.ListReplicasResponse.ProxiedNodesEntry
+	23, // 11: pomona.peer.v1.Replica.status:type_name -> pomona.v1.ReplicaStatus
+	18, // 12: pomona.peer.v1.Replica.acknowledgement_delays_ms:type_name -> pomona.peer.v1.Replica.AcknowledgementDelaysMsEntry
+	24, // 13: pomona.peer.v1.ExchangePoliciesRequest.policies:type_name -> pomona.v1.Policy
+	24, // 14: pomona.peer.v1.ExchangePoliciesResponse.policies:type_name -> pomona.v1.Policy
+	25, // 15: pomona.peer.v1.WatchCatalogRequest.placement:type_name -> pomona.state.v1.Placement
+	25, // 16: pomona.peer.v1.WatchCatalogResponse.placement:type_name -> pomona.state.v1.Placement
+	24, // 17: pomona.peer.v1.WatchCatalogResponse.policies:type_name -> pomona.v1.Policy
+	7,  // 18: pomona.peer.v1.ListReplicasResponse.ProxiedNodesEntry.value:type_name -> pomona.peer.v1.ListReplicasResponse
+	1,  // 19: pomona.peer.v1.PeerService.ExecuteCall:input_type -> pomona.peer.v1.ExecuteCallRequest
+	6,  // 20: pomona.peer.v1.PeerService.ListReplicas:input_type -> pomona.peer.v1.ListReplicasRequest
+	9,  // 21: pomona.peer.v1.PeerService.ExchangePolicies:input_type -> pomona.peer.v1.ExchangePoliciesRequest
+	15, // 22: pomona.peer.v1.PeerService.ExchangeManifest:input_type -> pomona.peer.v1.ExchangeManifestRequest
+	11, // 23: pomona.peer.v1.PeerService.WatchCatalog:input_type -> pomona.peer.v1.WatchCatalogRequest
+	13, // 24: pomona.peer.v1.PeerService.ExcusePeer:input_type -> pomona.peer.v1.ExcusePeerRequest
+	3,  // 25: pomona.peer.v1.PeerService.ExecuteCall:output_type -> pomona.peer.v1.ExecuteCallResponse
+	7,  // 26: pomona.peer.v1.PeerService.ListReplicas:output_type -> pomona.peer.v1.ListReplicasResponse
+	10, // 27: pomona.peer.v1.PeerService.ExchangePolicies:output_type -> pomona.peer.v1.ExchangePoliciesResponse
+	16, // 28: pomona.peer.v1.PeerService.ExchangeManifest:output_type -> pomona.peer.v1.ExchangeManifestResponse
+	12, // 29: pomona.peer.v1.PeerService.WatchCatalog:output_type -> pomona.peer.v1.WatchCatalogResponse
+	14, // 30: pomona.peer.v1.PeerService.ExcusePeer:output_type -> pomona.peer.v1.ExcusePeerResponse
+	25, // [25:31] is the sub-list for method output_type
+	19, // [19:25] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_pomona_peer_v1_peer_proto_init() }
@@ -1252,7 +1279,7 @@ func file_pomona_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_peer_v1_peer_proto_rawDesc), len(file_pomona_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

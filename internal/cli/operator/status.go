@@ -80,10 +80,11 @@ func (app *application) waitForRecovery(ctx context.Context, session *common.Ses
 	ctx, cancel := context.WithTimeout(ctx, options.waitDuration)
 	defer cancel()
 	request := &pomonav1.GetStatusRequest{ProbeAggregators: true}
+	var recovery ledgerclient.RecoveryCheck
 	status, err := ledgerclient.WaitForStatus(ctx, session, request, func(status *pomonav1.GetStatusResponse) error {
 		report := options.buildReport(status)
 		causes := report.Problems
-		for _, err := range []error{ledgerclient.CheckRecovered(status), report.CheckUpgrade()} {
+		for _, err := range []error{recovery.CheckStatus(status), report.CheckUpgrade()} {
 			if err != nil && !slices.Contains(causes, err.Error()) {
 				causes = append(causes, err.Error())
 			}

@@ -84,6 +84,60 @@ func CheckRecovered(status *pomonav1.GetStatusResponse) error {
 	return nil
 }
 
+// RecoveryCheck is [CheckRecovered] for a series of statuses. It also requires each replica to have applied what its
+// leader had up to maxRecoveredWriteDelay earlier. That needs no delay from the leader, which one of version 4 does not report.
+// The zero value is ready to use.
+type RecoveryCheck struct {
+	// samples is ordered by time.
+	samples []appliedSample
+}
+
+// appliedSample has the applied index of each group's leader at a time.
+type appliedSample struct {
+	time    time.Time
+	indexes map[sharding.GroupID]uint64
+}
+
+// CheckStatus takes the latest status. Under load, the first one usually fails.
+func (check *RecoveryCheck) CheckStatus(status *pomonav1.GetStatusResponse) error {
+	// The previous sample stays, however long a poll takes.
+	for len(check.samples) > 1 && time.Since(check.samples[0].time) > maxRecoveredWriteDelay {
+		check.samples = check.samples[1:]
+	}
+	latest := appliedSample{time.Now(), map[sharding.GroupID]uint64{}}
+	for _, group := range status.Groups {
+		for _, replica := range group.Replicas {
+			if replica.NodeId == group.LeaderNodeId && replica.Reachable {
+				latest.indexes[sharding.MakeGroupID(group.Kind, group.Index)] = replica.AppliedIndex
+			}
+		}
+	}
+	check.samples = append(check.samples, latest)
+	if err := CheckRecovered(status); err != nil {
+		return err
+	}
+	for _, group := range status.Groups {
+		id := sharding.MakeGroupID(group.Kind, group.Index)
+		for _, replica := range group.Replicas {
+			if replica.AppliedIndex < check.findEarliestIndex(id) {
+				return fmt.Errorf("the replica of %s on node %d is %d entries behind its leader",
+					id, replica.NodeId, max(latest.indexes[id], replica.AppliedIndex)-replica.AppliedIndex)
+			}
+		}
+	}
+	return nil
+}
+
+// findEarliestIndex skips the samples that lack the group's leader.
+func (check *RecoveryCheck) findEarliestIndex(id sharding.GroupID) uint64 {
+	for _, sample := range check.samples {
+		if index, found := sample.indexes[id]; found {
+			return index
+		}
+	}
+	return 0
+}
+
 // CheckRebalanced returns nil if the placement has at least minVersion, and no
 // replica is left to move.
 func CheckRebalanced(status *pomonav1.GetStatusResponse, minVersion uint64) error {

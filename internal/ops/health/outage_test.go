@@ -1,9 +1,12 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
@@ -84,12 +87,40 @@ func TestStalledReplicaFailsTheWaitAndAStalledQuorumFailsTheStatus(t *testing.T)
 	}
 }
 
-// This test shows an open bug, and is expected to fail: a leader of version 4 reports no delay of its followers.
+// A leader of version 4 reports no delay of its followers. The group applies 1,000 entries a second.
 func TestLaggingReplicaFailsTheWaitUnderAnEarlierLeader(t *testing.T) {
-	status := makeCatalogStatus(replicaStatuses{
-		{NodeId: 1, Reachable: true, AppliedIndex: 100_000}, {NodeId: 2, Reachable: true, AppliedIndex: 100_000}, {NodeId: 3, Reachable: true},
-	})
-	status.Groups[0].LeaderNodeId = 1
-	err := ledgerclient.CheckRecovered(status)
-	testutil.ExpectFailure(t, err == nil, "the wait has error %v for a replica that lacks 100,000 entries", err)
+	for _, testCase := range []struct {
+		pollInterval  time.Duration
+		lagEntryCount uint64
+		expectsPass   bool
+	}{
+		{250 * time.Millisecond, 0, true},
+		{250 * time.Millisecond, 2500, true},
+		{250 * time.Millisecond, 3500, false},
+		{250 * time.Millisecond, 100_000, false},
+		{5 * time.Second, 100, true},
+		{5 * time.Second, 6000, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var check ledgerclient.RecoveryCheck
+			hasPassed := false
+			for index := uint64(100_000); index < 160_000; index += uint64(testCase.pollInterval.Milliseconds()) {
+				status := makeCatalogStatus(replicaStatuses{
+					{NodeId: 1, Reachable: true, AppliedIndex: index},
+					{NodeId: 2, Reachable: true, AppliedIndex: index},
+					{NodeId: 3, Reachable: true, AppliedIndex: index - testCase.lagEntryCount},
+				})
+				status.Groups[0].LeaderNodeId = 1
+				if err := check.CheckStatus(status); err != nil {
+					testutil.RequireErrorText(t, err, fmt.Sprintf("catalog on node 3 is %d entries behind", testCase.lagEntryCount))
+				} else {
+					hasPassed = true
+				}
+				time.Sleep(testCase.pollInterval)
+			}
+			if hasPassed != testCase.expectsPass {
+				t.Errorf("%+v: hasPassed is %t", testCase, hasPassed)
+			}
+		})
+	}
 }

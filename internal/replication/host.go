@@ -40,8 +40,7 @@ type Host struct {
 	retentionTotal                 replica.RetentionTotal
 	closed                         chan struct{}
 	goroutines                     sync.WaitGroup
-	// transferReads has an element for each read in progress.
-	transferReads chan struct{}
+	transferBudget                 *transferBudget
 	// bootPathPrefix is empty unless the host has a SameBootDirectory.
 	bootPathPrefix string
 	// excusedPeers is a set of node IDs.
@@ -87,7 +86,7 @@ func Open(config Config) (*Host, error) {
 		closed:    make(chan struct{}),
 		runners:   map[uint32]*runner{},
 
-		transferReads:  make(chan struct{}, maxTransferReadCount),
+		transferBudget: newTransferBudget(config.Limits.GetMaxChunkBytes()),
 		bootPathPrefix: bootPathPrefix,
 	}
 	host.network = network.New(network.Config{

@@ -66,6 +66,7 @@ func startRunner(host *Host, groupID uint32, seedPeers []uint64) *runner {
 
 		CheckpointJitterPercent: rand.Uint64N(100),
 		RetentionTotal:          &host.retentionTotal,
+		TransferBudget:          host.transferBudget,
 		BootStore:               runner.openBootStore(),
 	})
 	runner.core.SetSeedPeers(seedPeers)
@@ -173,11 +174,8 @@ func (runner *runner) watchView(channel *chan struct{}) (runnerView, <-chan stru
 func (runner *runner) Send(message *wire.Message) { runner.host.network.Send(message) }
 
 func (runner *runner) Submit(queueID replica.Queue, work, done func()) {
-	switch queueID {
-	case replica.QueueLog:
+	if queueID == replica.QueueLog {
 		work = runner.host.writes.wrapWrite(work)
-	case replica.QueueTransfer:
-		work = runner.host.wrapTransferRead(work)
 	}
 	switch queue := &runner.queues[queueID]; {
 	case !queue.add(task{work: work, done: done}):

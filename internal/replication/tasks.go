@@ -54,18 +54,6 @@ func (queue *taskQueue) runTasks() {
 	})
 }
 
-// maxTransferReadCount bounds a node's concurrent reads for peers' transfers. A node that returns asks for all groups at once,
-// and those reads would take the leader's cores, memory and disk from the commands that callers wait for.
-const maxTransferReadCount = 2
-
-func (host *Host) wrapTransferRead(read func()) func() {
-	return func() {
-		host.transferReads <- struct{}{}
-		defer func() { <-host.transferReads }()
-		read()
-	}
-}
-
 // workerPool runs the apply queues of several groups. Most tasks take microseconds, less
 // than waking a goroutine, so one worker takes the queues of a whole pass in turn. If it
 // is delayed, a later pass finds queues still waiting, and wakes or starts another.

@@ -68,6 +68,14 @@ type Environment interface {
 	GetClusterVersion() uint32
 }
 
+// TransferBudget bounds what the transfers of all of a node's replicas take together.
+type TransferBudget interface {
+	// RunRead is called on QueueTransfer. It calls read once the node can afford a chunk for nodeID, and returns when that chunk
+	// may be sent. The chunk counts until release is called, which does not block. If there is no room within half a second, RunRead
+	// returns nil without calling read.
+	RunRead(nodeID uint64, read func() (chunkBytes int)) (release func())
+}
+
 // Config configures a [Replica].
 type Config struct {
 	GroupID     uint32
@@ -87,8 +95,9 @@ type Config struct {
 	OnLongApply func()
 	// RetentionTotal is shared by the replicas of a node. If it is nil, the replica has its own.
 	RetentionTotal *RetentionTotal
-	// BootStore may be nil.
-	BootStore BootStore
+	// BootStore and TransferBudget may be nil.
+	BootStore      BootStore
+	TransferBudget TransferBudget
 }
 
 // Limits bounds the memory, disk use and restart time of one replica.
@@ -119,6 +128,9 @@ var DefaultLimits = Limits{
 	HashInterval:           3 * time.Minute,
 	HashTableBytes:         4 << 20,
 }
+
+// GetMaxChunkBytes returns the size at which a transfer's chunk ends. Its last value or entry can exceed that.
+func (limits Limits) GetMaxChunkBytes() uint64 { return maxAnswerFactor * limits.MessageBytes }
 
 // ApplyDefaults returns limits with the value of [DefaultLimits] in each zero field.
 func (limits Limits) ApplyDefaults() Limits {

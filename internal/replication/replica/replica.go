@@ -87,6 +87,7 @@ type Replica struct {
 	// retainedBytes and outageBytes are this replica's parts of retentionTotal.
 	retainedBytes, outageBytes uint64
 	retentionTotal             *RetentionTotal
+	transferBudget             TransferBudget
 }
 
 // peer is what a replica knows of another one in its group.
@@ -159,6 +160,7 @@ func New(config Config) *Replica {
 		recovery:      &recovery{responseTicks: map[uint64]int64{}},
 
 		retentionTotal: cmp.Or(config.RetentionTotal, &RetentionTotal{}),
+		transferBudget: config.TransferBudget,
 	}
 	checkpoint := replica.group.ReadCheckpoint(replica.disk)
 	replica.resetToCheckpoint(checkpoint)

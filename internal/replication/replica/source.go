@@ -53,6 +53,15 @@ type transferSource struct {
 	snapshot   storage.Snapshot
 	checkpoint storage.Checkpoint
 	nextKey    []byte
+	// release is nil unless latestChunk counts in the node's [TransferBudget].
+	release func()
+}
+
+func (source *transferSource) releaseBudget() {
+	if source.release != nil {
+		source.release()
+		source.release = nil
+	}
 }
 
 func (source *transferSource) closeSnapshot() {
@@ -94,13 +103,17 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 			replica.sendAnswer(sender, request.Offset)
 		}
 	case latest == nil || request.Sequence == latest.Sequence+1 && !latest.IsFinal:
-		replica.adaptAnswerSize(sender, false)
-		source.isReading = true
+		if latest != nil && len(latest.Pairs)+len(latest.Entries) == 0 {
+			// An empty chunk says nothing about the link's speed.
+			source.requestTick = replica.tickCount
+		} else {
+			replica.adaptAnswerSize(sender, false)
+		}
+		source.releaseBudget()
+		source.isReading, source.latestChunk, source.encodedChunk = true, nil, nil
 		var chunk *wire.TransferChunk
-		replica.submit(QueueTransfer, func() {
-			chunk = source.readChunk(replica.storage, replica.group, request.Sequence, source.answerBytes)
-		}, func() {
-			source.isReading, source.latestChunk, source.encodedChunk = false, chunk, nil
+		replica.submit(QueueTransfer, func() { chunk = replica.readWithinBudget(source, sender.nodeID, request.Sequence) }, func() {
+			source.isReading, source.latestChunk = false, chunk
 			if chunk != nil {
 				for _, pair := range chunk.Pairs {
 					sender.snapshotBytes += uint64(len(pair.Key) + len(pair.Value))
@@ -111,6 +124,33 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 			}
 		})
 	}
+}
+
+// readWithinBudget runs on QueueTransfer. While the node's budget is exhausted, it returns an empty chunk, so that the receiver's
+// timeout still measures only a silent source. The last few entries do not wait: their group may have no quorum without them.
+func (replica *Replica) readWithinBudget(source *transferSource, nodeID, sequence uint64) (chunk *wire.TransferChunk) {
+	if replica.transferBudget == nil || source.isNearEnd(replica.limits.MessageBytes) {
+		return source.readChunk(replica.storage, replica.group, sequence, source.answerBytes)
+	}
+	source.release = replica.transferBudget.RunRead(nodeID, func() int {
+		if chunk = source.readChunk(replica.storage, replica.group, sequence, source.answerBytes); chunk == nil {
+			return 0
+		}
+		return (&wire.Message{Body: chunk}).EstimateSize()
+	})
+	if source.release == nil {
+		return source.startChunk(replica.group, sequence)
+	} else if chunk != nil && chunk.IsFinal {
+		// No request confirms the last chunk.
+		source.releaseBudget()
+	}
+	return chunk
+}
+
+// isNearEnd reports whether the rest of the transfer is in memory, and has at most maxBytes.
+func (source *transferSource) isNearEnd(maxBytes uint64) bool {
+	return source.snapshot == nil && source.previous.Index >= source.log.previous.Index &&
+		source.log.countBytes(source.previous.Index, source.header.Last.Index) <= maxBytes
 }
 
 // adaptAnswerSize handles a request, which repeats the last one if that one's answer is late or lost.
@@ -130,7 +170,7 @@ func (replica *Replica) adaptAnswerSize(receiver *peer, isRepeated bool) {
 		source.answerBytes += source.answerBytes / 2
 	}
 	messageBytes := replica.limits.MessageBytes
-	source.answerBytes = min(max(source.answerBytes, messageBytes/minAnswerDivisor, minAnswerBytes), maxAnswerFactor*messageBytes)
+	source.answerBytes = min(max(source.answerBytes, messageBytes/minAnswerDivisor, minAnswerBytes), replica.limits.GetMaxChunkBytes())
 }
 
 // sendAnswer sends the latest chunk from offset on: all of it, unless that is over twice answerBytes.
@@ -184,23 +224,28 @@ func (replica *Replica) findRetainedPosition(index uint64) (wire.Position, bool)
 	return replica.log.getPosition(index)
 }
 
+// startChunk returns the next chunk without any pair or entry.
+func (source *transferSource) startChunk(group storage.Group, sequence uint64) *wire.TransferChunk {
+	chunk := source.header
+	if source.snapshot != nil && sequence == 0 {
+		// The disk's checkpoint can be newer than the replica knew, but the log
+		// contains it: only applied entries are checkpointed.
+		source.checkpoint = group.ReadCheckpoint(source.snapshot)
+		source.previous, chunk.SnapshotMembership = source.checkpoint.Position, source.checkpoint.Membership
+	}
+	chunk.Sequence, chunk.Previous = sequence, source.previous
+	return &chunk
+}
+
 // readChunk returns nil if the disk has dropped the next entry.
 func (source *transferSource) readChunk(
 	engine *storage.Engine, group storage.Group, sequence, maxBytes uint64,
 ) *wire.TransferChunk {
-	chunk := source.header
-	chunk.Sequence = sequence
+	chunk := source.startChunk(group, sequence)
 	if source.snapshot != nil {
-		if sequence == 0 {
-			// The disk's checkpoint can be newer than the replica knew, but the log
-			// contains it: only applied entries are checkpointed.
-			source.checkpoint = group.ReadCheckpoint(source.snapshot)
-			source.previous, chunk.SnapshotMembership = source.checkpoint.Position, source.checkpoint.Membership
-		}
-		chunk.Previous, chunk.Pairs = source.previous, source.readPairs(group, maxBytes)
-		return &chunk
+		chunk.Pairs = source.readPairs(group, maxBytes)
+		return chunk
 	}
-	chunk.Previous = source.previous
 	if memoryStart := source.log.previous.Index; source.previous.Index >= memoryStart {
 		chunk.Entries = source.log.getEntries(source.previous.Index, chunk.Last.Index, maxBytes)
 	} else if chunk.Entries = engine.ReadEntries(group, source.previous.Index, memoryStart, maxBytes); len(chunk.Entries) == 0 {
@@ -213,7 +258,7 @@ func (source *transferSource) readChunk(
 	if chunk.IsFinal = source.previous == chunk.Last; chunk.IsFinal {
 		source.log = memoryLog{}
 	}
-	return &chunk
+	return chunk
 }
 
 func (source *transferSource) readPairs(group storage.Group, maxBytes uint64) []wire.Pair {
@@ -236,6 +281,7 @@ func (source *transferSource) readPairs(group storage.Group, maxBytes uint64) []
 func (replica *Replica) closeSource(peer *peer) {
 	if peer.source != nil {
 		peer.source.closeSnapshot()
+		peer.source.releaseBudget()
 		peer.source = nil
 	}
 }
@@ -244,6 +290,9 @@ func (replica *Replica) tickSources() {
 	for _, peer := range replica.peers {
 		if source := peer.source; source != nil && !source.isReading && replica.tickCount >= source.expiryTick {
 			replica.closeSource(peer)
+		} else if source != nil && !source.isReading && replica.tickCount >= source.requestTick+transferTimeoutTicks {
+			// The receiver may have restarted, and its new transfers must not wait until this one expires.
+			source.releaseBudget()
 		}
 		if peer.source == nil {
 			peer.snapshotBytes = 0

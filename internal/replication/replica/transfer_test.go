@@ -11,9 +11,28 @@ import (
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
+type scriptedBudget struct {
+	isExhausted bool
+	heldCount   int
+}
+
+func (budget *scriptedBudget) RunRead(_ uint64, read func() int) func() {
+	if budget.isExhausted {
+		return nil
+	}
+	read()
+	budget.heldCount++
+	return func() { budget.heldCount-- }
+}
+
 // runTransfer copies three large values over a link of bytesPerSecond, which carries requests only every delayTicks, and
 // loses everything while isDown returns true for the second. It returns the duration in seconds, and the ratio of the bytes sent to those of the values.
 func runTransfer(t *testing.T, bytesPerSecond, delayTicks int64, isDown func(second int64) bool) (seconds int64, overhead float64) {
+	return runTransferWithBudget(t, bytesPerSecond, delayTicks, isDown, nil)
+}
+
+// runTransferWithBudget gives the source no budget while isExhausted, unless it is nil, returns true for the second.
+func runTransferWithBudget(t *testing.T, bytesPerSecond, delayTicks int64, isDown, isExhausted func(second int64) bool) (seconds int64, overhead float64) {
 	const valueCount, valueBytes = 3, 4 << 20
 	source, receiver := newScriptedGroup(t), newScriptedGroup(t)
 	source.limits.CheckpointBytes, source.clusterVersion = valueBytes/4, clusterversion.Fourth
@@ -30,7 +49,10 @@ func runTransfer(t *testing.T, bytesPerSecond, delayTicks int64, isDown func(sec
 	receiver.recovery.pathCounter = &receiver.counters.FullRecoveries
 	var link [][]byte
 	var creditBytes, sentBytes, tick int64
+	budget := &scriptedBudget{}
+	source.transferBudget = budget
 	for ; !receiver.HasRecovered(); tick++ {
+		budget.isExhausted = isExhausted != nil && isExhausted(tick/ticksPerSecond)
 		if receiver.counters.AbortedTransfers > 0 || tick > 3600*ticksPerSecond {
 			t.Fatalf("after %d s and %d bytes, the transfer has been aborted %d times", tick/ticksPerSecond, sentBytes, receiver.counters.AbortedTransfers)
 		}
@@ -65,6 +87,9 @@ func runTransfer(t *testing.T, bytesPerSecond, delayTicks int64, isDown func(sec
 		receiver.counters.SnapshotInstalls != 1 || receiver.log.getLast() != source.log.getLast() {
 		t.Errorf("the receiver has a value of %d bytes and status %+v, expected the source's snapshot and log", len(value), receiver.GetStatus())
 	}
+	if budget.heldCount != 0 {
+		t.Errorf("the source holds %d chunks after the transfer, expected none", budget.heldCount)
+	}
 	seconds, overhead = tick/ticksPerSecond, float64(sentBytes)/(valueCount*valueBytes)
 	t.Logf("%d bytes a second: %d ticks, and %.2f times the values' bytes", bytesPerSecond, tick, overhead)
 	return seconds, overhead
@@ -90,5 +115,37 @@ func TestTransferIsNotKeptSlowByADelayOfEveryAnswer(t *testing.T) {
 func TestTransferResumesAfterAnOutageOfTheLink(t *testing.T) {
 	if _, overhead := runTransfer(t, 120_000, 1, func(second int64) bool { return second >= 50 && second < 90 }); overhead > 1.05 {
 		t.Errorf("the source sent %.2f times the values' bytes, expected no repetition", overhead)
+	}
+}
+
+// The empty chunks must not make the answers grow beyond what the slow link carries.
+func TestTransferWaitsForItsSourcesBudget(t *testing.T) {
+	seconds, overhead := runTransferWithBudget(t, 120_000, 1, func(int64) bool { return false }, func(second int64) bool { return second < 100 })
+	if seconds < 200 || seconds > 230 || overhead > 1.05 {
+		t.Errorf("the transfer takes %d s and %.2f times the values' bytes, expected 100 s more than without a wait, and no repetition", seconds, overhead)
+	}
+}
+
+func TestBudgetDelaysNoShortTransferAndOutlastsNoSilentReceiver(t *testing.T) {
+	source, budget := newScriptedGroup(t), &scriptedBudget{isExhausted: true}
+	source.transferBudget = budget
+	source.electReplica()
+	requestChunk := func(transferID uint64) *wire.TransferChunk {
+		source.Propose([]byte("key=value"), func(Outcome) {})
+		source.runTasks()
+		return source.deliver(3, &wire.TransferRequest{TransferID: transferID, Last: wire.Position{Index: 1, Term: 1}})[0].Body.(*wire.TransferChunk)
+	}
+	if chunk := requestChunk(1); !chunk.IsFinal {
+		t.Errorf("chunk is %+v, expected all of a short log", chunk)
+	}
+	source.Propose(bytes.Repeat([]byte("v"), int(2*source.limits.MessageBytes)), func(Outcome) {})
+	source.runTasks()
+	budget.isExhausted = false
+	requestChunk(2)
+	for _, expectedCount := range []int{1, 0} {
+		if source.tickSources(); budget.heldCount != expectedCount {
+			t.Errorf("at tick %d the source holds %d chunks, expected %d", source.tickCount, budget.heldCount, expectedCount)
+		}
+		source.tickCount += transferTimeoutTicks
 	}
 }

@@ -228,6 +228,8 @@ var defects = []defect{
 	{"transfer_is_not_relayed", "replication/replica/relay.go",
 		[]string{"return replica.getPeer(sourceID).responseRelayID", "return 0"}, []check{cutLinkSimulation}},
 	{"relay_precedes_version_5", "replication/replica/relay.go", []string{"clusterversion.Fifth", "clusterversion.Fourth"}, outageChecks},
+	{"chunk_is_never_released", "replication/replica/source.go",
+		[]string{"source.releaseBudget()\n\t\tsource.isReading", "source.isReading"}, replicationChecks},
 	{"boot_record_ignores_term", bootPath, []string{" && replica.hardState.Term >= record.Term", ""}, outageChecks},
 	{"boot_record_ignores_position", bootPath, []string{"replica.log.contains(record.Last)", "true"}, outageChecks},
 	{"boot_record_saved_during_recovery", bootPath, []string{" && replica.recovery == nil", ""}, outageChecks},

@@ -129,6 +129,8 @@ func (node *node) startReplica(group *group) {
 		Limits:      simulation.limits,
 		BootStore:   node.getBootStore(group.id),
 		Logger:      simulation.logger.With("node", node.id),
+
+		TransferBudget: &transferBudget{simulation: simulation, isHeldByID: map[uint64]bool{}},
 	})
 	started.core.SetSeedPeers(group.placement)
 	started.core.SetLeaderRankings([]uint64{group.preferredLeader}, group.placement[len(group.placement)-1:])

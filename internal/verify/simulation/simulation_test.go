@@ -137,7 +137,7 @@ const replicationCounters = `
 		fault_during/election fault_during/log_transfer fault_during/membership_change fault_during/recovery fault_during/snapshot
 		handover/preferred handover/slow membership/learner_added membership/learner_promoted membership/member_removed
 		recovery/all_voters recovery/barrier recovery/excused recovery/fenced_message
-		transfer/aborted transfer/log transfer/snapshot`
+		transfer/aborted transfer/postponed transfer/log transfer/snapshot`
 
 func TestReplicationIsSafeAndLiveUnderFaults(t *testing.T) {
 	checkSeeds(t, makeConfig, replicationCounters)

@@ -11,6 +11,7 @@ import (
 	"github.com/expr-lang/expr/ast"
 	"github.com/expr-lang/expr/file"
 	"github.com/expr-lang/expr/parser"
+	"github.com/expr-lang/expr/parser/lexer"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -59,6 +60,9 @@ func ParseExpression(source string) (*Expression, error) {
 	if HasControlCharacter(source) {
 		return nil, fmt.Errorf("%.200q has a control character, expected printable text and line ends", source)
 	}
+	if hasComment(source) {
+		return nil, fmt.Errorf("%.200q has a comment, which starts with // or /*; write floor(a / b) for a division that rounds down", source)
+	}
 	tree, err := parser.Parse(source)
 	if syntaxError, isSyntaxError := errors.AsType[*file.Error](err); isSyntaxError {
 		return nil, fmt.Errorf("%.200q, at character %d: %.200q; write conditions as in age >= 65 and sex == 'F'",
@@ -74,6 +78,18 @@ func ParseExpression(source string) (*Expression, error) {
 	}
 	expression.columnNames, expression.OperationCount = slices.Sorted(maps.Keys(converter.columnNames)), converter.operationCount
 	return expression, nil
+}
+
+// hasComment reports whether the library would skip a part of source. The parser reports the lexer's errors.
+func hasComment(source string) bool {
+	tokens, err := lexer.Lex(file.NewSource(source))
+	characters := []rune(source)
+	for _, token := range tokens {
+		if token.Is(lexer.String) {
+			clear(characters[token.From:token.To])
+		}
+	}
+	return err == nil && (strings.Contains(string(characters), "//") || strings.Contains(string(characters), "/*"))
 }
 
 // HasControlCharacter reports whether a terminal would interpret text, and could then show a reviewer something else.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
@@ -88,11 +90,11 @@ func (group *group) findProxy(ctx context.Context, candidateIDs []uint64) view {
 // serveAsProxy sends another node's call to the leader. That node has brought the group to the call's version.
 func (group *group) serveAsProxy(ctx context.Context, request *peerv1.ExecuteCallRequest) *peerv1.CallResult {
 	set := newCallSet(1)
-	pending := &pendingCall{
-		ctx: ctx, router: group.router, id: group.id, group: group, done: set.endCall,
-		call: peerv1.Call{Kind: request.Call.GetKind(), Payload: request.Call.GetPayload()}, hopCount: request.HopCount,
-	}
+	pending := &pendingCall{ctx: ctx, router: group.router, id: group.id, group: group, done: set.endCall, hopCount: request.HopCount}
+	proto.Merge(&pending.call, request.Call)
 	pending.startAttempt()
-	answer := pending.waitForAnswer(set)
-	return &peerv1.CallResult{Payload: answer.Payload, Error: answer.Error, LeaderNodeId: group.view.Load().leaderID}
+	// Duplicates of a large command share their answer.
+	answer := proto.CloneOf(pending.waitForAnswer(set))
+	answer.LeaderNodeId = group.view.Load().leaderID
+	return answer
 }

@@ -211,4 +211,4 @@ because its own checker runs out of memory. 086009e6 differs from 06b7d517 mainl
   The clients [downloaded before they joined](bugs/download-before-join-omits-hospitals.md), which `Run` and the agent never did.
 - **The overhead's p99 is higher than before, although rounds are shorter.** Overhead now counts from the last declared time, and no longer from the deadline. The slowest rounds outside the windows were mostly first rounds,
   whose uploads took up to 10.9 s instead of 7.4. Even the median is at the limit.
-- **Not explained:** with 99751ecd and 06b7d517, `status` showed site 1's archive location as up, with a lag that grew to over 120 s while site 0's was down. With version 4 it had no lag.
+- **[Explained later](bugs/working-location-lags-beside-a-failed-one.md):** with 99751ecd and 06b7d517, `status` showed site 1's archive location as up, with a lag that grew to over 120 s while site 0's was down. With version 4 it had no lag.

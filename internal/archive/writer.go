@@ -40,6 +40,14 @@ type SegmentWriter struct {
 	undecided     []*Write
 	lastStartTime time.Time
 	hasLastFailed bool
+	// copySets has one element for each set of locations in which a segment has counted.
+	copySets []copySet
+}
+
+// copySet has the start time of the newest segment that counted with copies in exactly these locations.
+type copySet struct {
+	locations []*LocationState
+	startTime time.Time
 }
 
 // LocationState is what a [SegmentWriter] knows of a location.
@@ -64,7 +72,7 @@ type Write struct {
 
 	hasSegment                  bool
 	startTime, firstSuccessTime time.Time
-	successCount                int
+	successes                   []*LocationState
 	transferDuration            time.Duration
 }
 
@@ -114,7 +122,7 @@ func (writer *SegmentWriter) FinishAttempt(write *Write, location *LocationState
 		}
 		return
 	}
-	if write.successCount++; write.successCount == 1 {
+	if write.successes = append(write.successes, location); len(write.successes) == 1 {
 		write.firstSuccessTime = now
 	}
 	location.isDegraded = now.Sub(write.firstSuccessTime) >= secondCopyTimeout
@@ -126,15 +134,16 @@ func (writer *SegmentWriter) TakeDecided(now time.Time) (counted, failed []*Writ
 		isPending, isAwaited := false, false
 		for _, location := range write.Targets {
 			if slices.Contains(location.pending, write) {
-				isLate := write.successCount == 1 && now.Sub(write.firstSuccessTime) >= secondCopyTimeout
+				isLate := len(write.successes) == 1 && now.Sub(write.firstSuccessTime) >= secondCopyTimeout
 				location.isDegraded = location.isDegraded || isLate
 				isPending, isAwaited = true, isAwaited || !location.isDegraded
 			}
 		}
 		switch {
-		case write.successCount >= 2, write.successCount == 1 && !isAwaited:
+		case len(write.successes) >= 2, len(write.successes) == 1 && !isAwaited:
 			counted, writer.hasLastFailed = append(counted, write), false
-		case write.successCount == 0 && !isPending:
+			writer.recordCopies(write)
+		case len(write.successes) == 0 && !isPending:
 			failed, writer.hasLastFailed = append(failed, write), true
 		default:
 			return false
@@ -144,10 +153,38 @@ func (writer *SegmentWriter) TakeDecided(now time.Time) (counted, failed []*Writ
 	return counted, failed
 }
 
+func (writer *SegmentWriter) recordCopies(write *Write) {
+	if !write.hasSegment {
+		return
+	}
+	for index, set := range writer.copySets {
+		if len(set.locations) == len(write.successes) && !slices.ContainsFunc(set.locations, func(location *LocationState) bool {
+			return !slices.Contains(write.successes, location)
+		}) {
+			if write.startTime.After(set.startTime) {
+				writer.copySets[index].startTime = write.startTime
+			}
+			return
+		}
+	}
+	writer.copySets = append(writer.copySets, copySet{slices.Clone(write.successes), write.startTime})
+}
+
+// CanBackfill reports whether readable has a copy of each segment that has counted since the oldest write that the running
+// backfill of target covers. A segment whose only locations were removed can never be copied, and is ignored.
+func (writer *SegmentWriter) CanBackfill(target *LocationState, readable []*LocationState) bool {
+	return !slices.ContainsFunc(writer.copySets, func(set copySet) bool {
+		hasCopyIn := func(locations []*LocationState) bool {
+			return slices.ContainsFunc(set.locations, func(location *LocationState) bool { return slices.Contains(locations, location) })
+		}
+		return !set.startTime.Before(target.backfillMissTime) && hasCopyIn(writer.Locations) && !hasCopyIn(readable)
+	})
+}
+
 // GetNextDecisionTime returns when [SegmentWriter.TakeDecided] must be called even if no attempt ends.
 func (writer *SegmentWriter) GetNextDecisionTime() (decisionTime time.Time, found bool) {
 	for _, write := range writer.undecided {
-		if timeout := write.firstSuccessTime.Add(secondCopyTimeout); write.successCount > 0 && (!found || timeout.Before(decisionTime)) {
+		if timeout := write.firstSuccessTime.Add(secondCopyTimeout); len(write.successes) > 0 && (!found || timeout.Before(decisionTime)) {
 			decisionTime, found = timeout, true
 		}
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -130,4 +131,39 @@ func TestLargeSegmentHasTimeForItsTransfer(t *testing.T) {
 	if delay := f.GetNextStartTime(true).Sub(f.now); delay > 0 {
 		t.Errorf("the next write waits %v for the slower location", delay)
 	}
+}
+
+func TestBackfillNeedsAFailedLocationOnlyForItsOwnSegments(t *testing.T) {
+	f := newWriterFixture(t)
+	third := &LocationState{Name: "third"}
+	f.Locations = append(f.Locations, third)
+	countWrite := func(successes ...*LocationState) {
+		write := f.startWrite(time.Second, successes...)
+		for _, location := range f.Locations {
+			if !slices.Contains(successes, location) {
+				f.FinishAttempt(write, location, errTestFull, f.now)
+			}
+		}
+		f.checkCounted(0, 1)
+	}
+	checkBackfill := func(expected bool, readable ...*LocationState) {
+		t.Helper()
+		f.second.StartBackfill()
+		canBackfill := f.CanBackfill(f.second, readable)
+		if f.second.FinishBackfill(canBackfill); canBackfill != expected {
+			t.Errorf("CanBackfill is %v with %d readable locations, expected %v", canBackfill, len(readable), expected)
+		}
+	}
+	countWrite(f.first, third)
+	checkBackfill(false, f.second)
+	checkBackfill(true, f.second, third)
+	countWrite(f.first)
+	checkBackfill(false, f.second, third)
+	checkBackfill(true, f.second, f.first)
+	// The first location's own segment precedes this miss.
+	countWrite(third)
+	checkBackfill(true, f.second, third)
+	countWrite(f.first)
+	f.Locations = f.Locations[1:]
+	checkBackfill(true, f.second, third)
 }

@@ -4,5 +4,5 @@
 - **How it showed:** For a minute after the nodes started, a location that had missed writes, or was new after a restore, was `up 0.0s`.
 - **Cause:** Misses are known only in memory, and the first comparison waited for the periodic pass.
 - **Fix:** The catalog's new leader records a miss for each location, which makes it compare them at once.
-- **Cost:** If the leader changes while a location is down, the others show a lag until it returns, since it may have the only copy of a write.
+- **Cost:** If the leader changes while a location is down, the others showed a lag until it returned. That was [changed later](working-location-lags-beside-a-failed-one.md).
 - **Test:** `TestNewLeaderComparesTheLocationsAtOnce`.

@@ -10,6 +10,7 @@
 //	history.go      each decision group's leader seals and checks its history; any node reads it
 //	disk.go         the growth of the node's data directory
 //	maintenance.go  backfill, and pruning by the catalog's leader
+//	pacer.go        the rate of backfills
 //	location.go     one location's checks and failures
 //	growth.go       the decision groups that were added to the running ledger
 //	independence.go a location counts once, and never inside a data directory
@@ -83,6 +84,7 @@ type Archiver struct {
 	// segmentCount and waitCount are metrics.
 	segmentCount, waitCount atomic.Uint64
 	history                 historyState
+	backfillPacer           pacer
 
 	mutex sync.Mutex // guards the fields below, and the locations' states
 	// locations[i] has writer.Locations[i].

@@ -216,6 +216,9 @@ type faultyBucket struct {
 	isHung, isFull atomic.Bool
 	// hasSlowMarker delays the read with which a node first checks the location.
 	hasSlowMarker atomic.Bool
+	// A write of the object with the base name blockedName sets hasBlocked, and never ends.
+	blockedName atomic.Pointer[string]
+	hasBlocked  atomic.Bool
 }
 
 func startFaultyBucket(t *testing.T) *faultyBucket {
@@ -228,6 +231,10 @@ func startFaultyBucket(t *testing.T) *faultyBucket {
 		}
 		if bucket.hasSlowMarker.Load() && request.Method == http.MethodGet && strings.Contains(request.URL.Path, "marker") {
 			time.Sleep(1500 * time.Millisecond)
+		}
+		if name := bucket.blockedName.Load(); name != nil && request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, *name) {
+			bucket.hasBlocked.Store(true)
+			<-t.Context().Done()
 		}
 		if bucket.isFull.Load() && request.Method == http.MethodPut {
 			writer.WriteHeader(http.StatusForbidden)

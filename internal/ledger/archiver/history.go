@@ -91,7 +91,7 @@ func (archiver *Archiver) CompleteQuery(ctx context.Context, id sharding.GroupID
 // listReadableLocations puts last those that this node cannot write, which may be only full. A restored ledger has none
 // at first, and then reads those of its configuration.
 func (archiver *Archiver) listReadableLocations() (readable []archive.Location) {
-	working, _, _ := archiver.listWorkingLocations()
+	working, _ := archiver.listWorkingLocations()
 	archiver.mutex.Lock()
 	all := slices.Concat(working, slices.DeleteFunc(slices.Clone(archiver.locations), func(other *location) bool { return slices.Contains(working, other) }))
 	archiver.mutex.Unlock()
@@ -110,7 +110,7 @@ func (archiver *Archiver) listReadableLocations() (readable []archive.Location) 
 
 // openHistory returns a group's history in the locations where a write counts now, and the number of all locations.
 func (archiver *Archiver) openHistory(ctx context.Context, id sharding.GroupID) (store history.Store, locationCount int) {
-	locations, working, _ := archiver.listWorkingLocations()
+	locations, working := archiver.listWorkingLocations()
 	store = history.Store{Key: archiver.epoch.Key, DecisionGroup: id.GetIndex()}
 	for index, location := range locations {
 		if archiver.checkLocation(ctx, location, working.Locations[index]) == nil {

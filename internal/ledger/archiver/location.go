@@ -156,8 +156,8 @@ func (location *location) getStatus(now time.Time) *pomonav1.ArchiveLocationStat
 }
 
 // listWorkingLocations returns the locations that work, and the epoch in them. Its operations end when their location
-// stops working. areAll is false if a location is left out.
-func (archiver *Archiver) listWorkingLocations() (locations []*location, working archive.Archive, areAll bool) {
+// stops working.
+func (archiver *Archiver) listWorkingLocations() (locations []*location, working archive.Archive) {
 	archiver.mutex.Lock()
 	defer archiver.mutex.Unlock()
 	working = archiver.epoch
@@ -166,7 +166,7 @@ func (archiver *Archiver) listWorkingLocations() (locations []*location, working
 			locations, working.Locations = append(locations, location), append(working.Locations, archiver.guardLocation(location))
 		}
 	}
-	return locations, working, len(locations) == len(archiver.locations)
+	return locations, working
 }
 
 // awaitsFirstCheck reports whether a location has neither passed its first check nor failed.

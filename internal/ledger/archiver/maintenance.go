@@ -33,7 +33,7 @@ func (archiver *Archiver) runMaintenance(ctx context.Context) {
 		leadsCatalog, startTime := catalog.isLeading, time.Now()
 		catalog.mutex.Unlock()
 		isFullPass := leadsCatalog && startTime.Sub(passTime) >= passInterval
-		locations, working, areAll := archiver.listWorkingLocations()
+		locations, working := archiver.listWorkingLocations()
 		if !leadsCatalog {
 			clear(isCompared)
 		}
@@ -47,29 +47,43 @@ func (archiver *Archiver) runMaintenance(ctx context.Context) {
 			pruning.Wait()
 			passTime = time.Now()
 		}
-		for index, location := range locations {
-			archiver.mutex.Lock()
-			// A new leader does not know what a location lacks, so it shows a lag until it has compared them.
+		archiver.mutex.Lock()
+		for _, location := range locations {
+			// A new leader does not know what a location lacks, so it shows a lag until it has compared it with the working ones.
 			if leadsCatalog && !isCompared[location] {
 				isCompared[location] = true
 				location.state.RecordMiss(startTime)
 			}
-			isNeeded := location.state.StartBackfill()
-			archiver.mutex.Unlock()
-			var err error
-			if isNeeded || isFullPass {
-				err = archiver.backfillLocation(ctx, working, index, leadsCatalog)
-			}
-			archiver.mutex.Lock()
-			// A location that does not work may have the only copy. A damaged object is reported, and cannot be copied.
-			location.state.FinishBackfill(areAll && (err == nil || errors.Is(err, repository.ErrCorrupt)))
-			if isNeeded || isFullPass || !leadsCatalog {
-				location.maintenanceErr = errors.Join(errs[index], err)
-			}
-			archiver.mutex.Unlock()
 		}
-		pause = max(archive.FlushInterval, min(maintenancePauseFactor*time.Since(startTime), maxMaintenancePause))
+		targets := archiver.locations
+		archiver.mutex.Unlock()
+		// A location that is filled for minutes must not keep the others from catching up meanwhile.
+		firstBackfillsEnded, cancel := context.WithCancel(ctx)
+		var firstBackfills, backfills sync.WaitGroup
+		for _, target := range targets {
+			var pruningErr error
+			if index := slices.Index(locations, target); index >= 0 {
+				pruningErr = errs[index]
+			}
+			firstBackfills.Add(1)
+			backfills.Go(func() {
+				backfillTime := time.Now()
+				archiver.backfillLocation(ctx, target, leadsCatalog, isFullPass, pruningErr)
+				for firstBackfills.Done(); sleep(firstBackfillsEnded, getMaintenancePause(backfillTime), nil); {
+					backfillTime = time.Now()
+					archiver.backfillLocation(ctx, target, leadsCatalog, false, nil)
+				}
+			})
+		}
+		firstBackfills.Wait()
+		cancel()
+		backfills.Wait()
+		pause = getMaintenancePause(startTime)
 	}
+}
+
+func getMaintenancePause(startTime time.Time) time.Duration {
+	return max(archive.FlushInterval, min(maintenancePauseFactor*time.Since(startTime), maxMaintenancePause))
 }
 
 // maintainLocation prunes a location, and checks that a restore could read its records.
@@ -91,13 +105,45 @@ func (archiver *Archiver) maintainLocation(ctx context.Context, location *locati
 	return errors.Join(err, archiver.epoch.PruneLocation(ctx, target, archiver.listGroupIDs()))
 }
 
-func (archiver *Archiver) backfillLocation(ctx context.Context, working archive.Archive, targetIndex int, copiesAll bool) error {
-	target := working.Locations[targetIndex]
-	switch working.Locations = slices.Delete(slices.Clone(working.Locations), targetIndex, targetIndex+1); {
-	case len(working.Locations) == 0:
-		return nil
-	case copiesAll:
-		return working.Backfill(ctx, target, archiver.listGroupIDs())
+// backfillLocation copies to a working location from the others, if it has a recorded miss or isForced is set. The status then shows
+// its error, and pruningErr.
+func (archiver *Archiver) backfillLocation(ctx context.Context, location *location, copiesAll, isForced bool, pruningErr error) {
+	locations, working := archiver.listWorkingLocations()
+	targetIndex := slices.Index(locations, location)
+	if targetIndex < 0 {
+		return
 	}
-	return working.BackfillSegments(ctx, target, archiver.writerID)
+	target, startTime := working.Locations[targetIndex], time.Now()
+	target.Store = pacedStore{target.Store.(guardedStore), &archiver.backfillPacer}
+	working.Locations = slices.Delete(slices.Clone(working.Locations), targetIndex, targetIndex+1)
+	archiver.mutex.Lock()
+	isNeeded := location.state.StartBackfill() || isForced
+	archiver.mutex.Unlock()
+	var err error
+	switch {
+	case !isNeeded || len(working.Locations) == 0:
+	case copiesAll:
+		err = working.Backfill(ctx, target, archiver.listGroupIDs())
+	default:
+		err = working.BackfillSegments(ctx, target, archiver.writerID)
+	}
+	archiver.mutex.Lock()
+	defer archiver.mutex.Unlock()
+	var states []*archive.LocationState
+	for _, other := range locations {
+		states = append(states, &other.state)
+	}
+	// A damaged object is reported, and cannot be copied.
+	hasFailed := err != nil && !errors.Is(err, repository.ErrCorrupt)
+	location.state.FinishBackfill(!hasFailed && archiver.writer.CanBackfill(&location.state, states))
+	if hasFailed {
+		location.state.RecordMiss(startTime)
+		// The location that has failed reports its own error, which is not the target's.
+		if slices.ContainsFunc(states, func(state *archive.LocationState) bool { return state.GetFailure(time.Now()) != nil }) {
+			return
+		}
+	}
+	if isNeeded || !copiesAll {
+		location.maintenanceErr = errors.Join(pruningErr, err)
+	}
 }

@@ -58,7 +58,7 @@ func (writer *modelWriter) writeLatestModels(ctx context.Context, models []decis
 		if latest.Version == written.version || latest.IsRunning && time.Since(written.writeTime) < modelInterval {
 			continue
 		}
-		locations, working, _ := writer.listWorkingLocations()
+		locations, working := writer.listWorkingLocations()
 		if len(working.Locations) == 0 || ctx.Err() != nil {
 			return
 		}

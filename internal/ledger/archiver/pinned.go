@@ -106,7 +106,7 @@ func (archiver *Archiver) writePinnedVersions(ctx context.Context, group *group,
 	if versions = slices.DeleteFunc(versions, isStored); len(versions) == 0 {
 		return err
 	}
-	locations, working, _ := archiver.listWorkingLocations()
+	locations, working := archiver.listWorkingLocations()
 	if len(locations) == 0 {
 		return errNoLocation
 	}

@@ -96,7 +96,7 @@ func (archiver *Archiver) takeDueSnapshot(ctx context.Context, group *group, sch
 
 // findParent reads the group's newest snapshot, which a predecessor or a restore has written.
 func (archiver *Archiver) findParent(ctx context.Context, group *group, schedule *snapshotSchedule) error {
-	locations, working, _ := archiver.listWorkingLocations()
+	locations, working := archiver.listWorkingLocations()
 	if len(locations) == 0 {
 		return errNoLocation
 	}
@@ -168,7 +168,7 @@ func (archiver *Archiver) writeSnapshot(ctx context.Context, group *group, paren
 		return nil, errNoLocation
 	}
 	settings := archiver.getSettings()
-	locations, working, _ := archiver.listWorkingLocations()
+	locations, working := archiver.listWorkingLocations()
 	locations = slices.DeleteFunc(locations, func(location *location) bool {
 		// The segment writer may not have adopted a removal yet.
 		return archive.FindLocation(settings, location.Name).GetId() != location.id

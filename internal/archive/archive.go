@@ -12,8 +12,9 @@
 //	models-EPOCH/STUDY_HASH.VERSION         ArchivedModel: one of a study's latest versions
 //	pinned-EPOCH/STUDY_HASH.VERSION         ArchivedModel: a pinned version that a kept snapshot lacks
 //	either of those, and then .PART         ArchivedModel: an earlier part of a large one
+//	probes/NODE                             random bytes, which [Location.ProbeWrite] deletes at once
 //
-// The content of every object but a chunk is a version byte and a message, sealed with [repository.Key.SealObject].
+// The content of every object but a chunk or a probe is a version byte and a message, sealed with [repository.Key.SealObject].
 // An object has the same name and bytes in every location, so a location catches up by copying.
 //
 // A write counts at a location only if [Location.CheckWritable] succeeds after it, and a restore writes its fence

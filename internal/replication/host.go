@@ -47,7 +47,8 @@ type Host struct {
 	excusedPeers   sync.Map
 	handleDatagram atomic.Pointer[func(senderID uint64, payload []byte)]
 
-	steal stealMeter
+	steal      stealMeter
+	isImpaired atomic.Bool
 
 	// lifecycleMutex is held while a replica starts, stops or is deleted, and
 	// while the host closes. Only its holder changes runners, under runnersMutex.

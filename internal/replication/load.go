@@ -121,7 +121,22 @@ func (loop *loop) tickLoad() {
 
 func (loop *loop) getLoad() network.Load {
 	isCatchingUp := slices.ContainsFunc(loop.runners, func(runner *runner) bool { return runner.core.IsCatchingUp() })
-	return network.Load{SpreadLevel: loop.spread.level, IsCatchingUp: isCatchingUp, StealPercent: int(loop.host.steal.percent.Load())}
+	return network.Load{
+		SpreadLevel: loop.spread.level, IsCatchingUp: isCatchingUp, StealPercent: int(loop.host.steal.percent.Load()), IsImpaired: loop.host.isImpaired.Load(),
+	}
+}
+
+// SetImpaired states whether this node would fail calls as a leader, although it replicates. It then ranks after all others.
+func (host *Host) SetImpaired(isImpaired bool) { host.isImpaired.Store(isImpaired) }
+
+// HasImpairedPeer reports whether another node is known to have passed true to [Host.SetImpaired].
+func (host *Host) HasImpairedPeer() bool { return host.network.HasImpairedPeer() }
+
+func (runner *runner) IsNodeImpaired(nodeID uint64) bool {
+	if nodeID == runner.host.config.NodeID {
+		return runner.host.isImpaired.Load()
+	}
+	return runner.host.network.IsImpaired(nodeID)
 }
 
 func (runner *runner) IsNodeCatchingUp(nodeID uint64) bool {

@@ -79,6 +79,9 @@ type Archiver struct {
 	fatalErrors chan error
 	// outage is nil while any location works.
 	outage atomic.Pointer[error]
+	// refusedBytes is the size of the latest segment that a location has refused. Probes have it during an outage, because a
+	// full disk can still take a smaller object.
+	refusedBytes atomic.Int64
 	// snapshotSlot admits one periodic snapshot at a time.
 	snapshotSlot chan struct{}
 	// segmentCount and waitCount are metrics.

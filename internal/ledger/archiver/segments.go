@@ -107,6 +107,7 @@ func (loop *segmentLoop) countWrites() {
 			location.hasLoggedFailure = false
 		}
 	}
+	loop.host.SetImpaired(outage != nil && len(loop.locations) > 0)
 	loop.mutex.Unlock()
 	if outage == nil {
 		loop.outage.Store(nil)
@@ -194,24 +195,35 @@ func (loop *segmentLoop) startWrite(ctx context.Context, settings *pomonav1.Arch
 		sealed = new(archive.SealedSegment)
 		*sealed, sealErr = loop.epoch.SealSegment(archive.FormatSegmentName(segment.TimeUnixMs, loop.writerID, loop.sequence), segment)
 	}
+	hasImpairedPeer := loop.host.HasImpairedPeer()
 	loop.mutex.Lock()
 	defer loop.mutex.Unlock()
 	write := loop.writer.StartWrite(sealed != nil, time.Now())
 	loop.runsByWrite[write] = runs
-	timeout := writeTimeout
+	sizeBytes := int(loop.refusedBytes.Load())
 	if sealed != nil {
-		timeout += write.AllowTransfer(sealed.GetSize())
+		sizeBytes = sealed.GetSize()
+	} else if loop.outage.Load() == nil {
+		sizeBytes = 0
 	}
+	timeout := writeTimeout + write.AllowTransfer(sizeBytes)
 	for _, location := range loop.locations {
 		if !write.HasTarget(&location.state) {
 			continue
 		}
+		// A full or read-only location passes a check, so a node without entries would attract leaders that then fail.
+		needsProbe := sealed == nil && (location.state.HasFailed() || hasImpairedPeer)
 		// A location that is not known to be right gets no object, which could fill the disk under an absent mount.
 		needsCheck := sealed == nil || location.state.HasFailed() || !location.hasCheckedKey.Load()
 		loop.attempts.Go(func() {
 			err := sealErr
 			if err == nil {
 				err = loop.attemptWrite(ctx, location, sealed, needsCheck, timeout)
+			}
+			if err == nil && needsProbe {
+				err = location.calls.RunCall(ctx, location.Name, timeout, func(ctx context.Context) error {
+					return location.ProbeWrite(ctx, loop.configuration.Ledger.NodeID, sizeBytes)
+				})
 			}
 			loop.mutex.Lock()
 			loop.writer.FinishAttempt(write, &location.state, err, time.Now())
@@ -231,7 +243,11 @@ func (archiver *Archiver) attemptWrite(ctx context.Context, location *location, 
 		}
 	}
 	return location.calls.RunCall(ctx, location.Name, timeout, func(ctx context.Context) error {
-		return archiver.stopIfFenced(location.WriteSegment(ctx, archiver.epoch.Epoch, location.id, *sealed))
+		err := location.WriteSegment(ctx, archiver.epoch.Epoch, location.id, *sealed)
+		if err != nil && ctx.Err() == nil {
+			archiver.refusedBytes.Store(int64(sealed.GetSize()))
+		}
+		return archiver.stopIfFenced(err)
 	})
 }
 

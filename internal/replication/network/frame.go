@@ -35,6 +35,8 @@ const (
 	frameCatchingUp
 	// frameSteal holds [Load.StealPercent].
 	frameSteal
+	// frameImpaired has no payload, and stands for [Load.IsImpaired].
+	frameImpaired
 )
 
 type frame struct {
@@ -90,7 +92,7 @@ func readFrame(reader io.Reader, from, to uint64) (frame, error) {
 		return frame{}, err
 	}
 	result, length := frame{kind: frameKind(header[0])}, binary.BigEndian.Uint32(header[1:])
-	if result.kind > frameSteal || length > maxFrameBytes {
+	if result.kind > frameImpaired || length > maxFrameBytes {
 		return frame{}, fmt.Errorf("%w: frame has kind %d and length %d", wire.ErrMalformed, result.kind, length)
 	}
 	payload := make([]byte, length)

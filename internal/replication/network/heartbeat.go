@@ -15,6 +15,8 @@ type Load struct {
 	IsCatchingUp bool
 	// StealPercent is the part of the CPU time that the node's machine asks for and does not get.
 	StealPercent int
+	// IsImpaired is true while the node could not answer calls as a leader, although it replicates.
+	IsImpaired bool
 }
 
 // catchUpLifetime is how long a peer's frameCatchingUp counts.
@@ -22,6 +24,9 @@ const catchUpLifetime = 3 * PingInterval
 
 // stealLifetime is how long a peer's frameSteal counts. A peer without steal time sends none.
 const stealLifetime = 2 * time.Second
+
+// impairmentLifetime is how long a peer's frameImpaired counts.
+const impairmentLifetime = 2 * time.Second
 
 // spreadLevelLifetime is how long a peer's frameSpreadLevel counts. A peer at level zero sends none.
 const spreadLevelLifetime = 2 * time.Second
@@ -88,6 +93,35 @@ func (network *Network) GetStealPercent(nodeID uint64) int {
 	}
 	return 0
 }
+
+func (network *Network) recordImpairment(nodeID uint64) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if peer := network.peers[nodeID]; peer != nil {
+		peer.impairmentEndTime = time.Now().Add(impairmentLifetime)
+	}
+}
+
+// IsImpaired reports whether nodeID has recently passed [Load.IsImpaired] to [Network.SendPings].
+func (network *Network) IsImpaired(nodeID uint64) bool {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	return network.peers[nodeID].isImpaired()
+}
+
+// HasImpairedPeer reports whether [Network.IsImpaired] is true for any peer.
+func (network *Network) HasImpairedPeer() bool {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	for _, peer := range network.peers {
+		if peer.isImpaired() {
+			return true
+		}
+	}
+	return false
+}
+
+func (peer *peer) isImpaired() bool { return peer != nil && time.Now().Before(peer.impairmentEndTime) }
 
 func (peer *peer) getSpreadLevel() int {
 	if peer == nil || peer.spreadLevel == 0 || time.Now().After(peer.spreadEndTime) {

@@ -86,6 +86,8 @@ type peer struct {
 	// stealPercent counts until stealEndTime. The network's mutex guards both.
 	stealPercent int
 	stealEndTime time.Time
+	// impairmentEndTime is guarded by the network's mutex.
+	impairmentEndTime time.Time
 }
 
 // New returns a network that dials peers on demand.
@@ -213,6 +215,9 @@ func (network *Network) SendPings(load Load) {
 		}
 		if sendsLoad && load.IsCatchingUp {
 			network.enqueueFrame(peer.control, frame{kind: frameCatchingUp})
+		}
+		if sendsLoad && load.IsImpaired {
+			network.enqueueFrame(peer.control, frame{kind: frameImpaired})
 		}
 		if sendsLoad && load.StealPercent > 0 {
 			network.enqueueFrame(peer.control, frame{kind: frameSteal, stealPercent: load.StealPercent})

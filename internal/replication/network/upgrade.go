@@ -154,6 +154,8 @@ func (network *Network) readConnection(connection net.Conn, from uint64) error {
 			messages = append(messages, frame.heartbeats...)
 		case frameSteal:
 			network.recordSteal(from, frame.stealPercent)
+		case frameImpaired:
+			network.recordImpairment(from)
 		case frameCatchingUp:
 			network.recordCatchUp(from)
 		case frameSpreadLevel:

@@ -57,6 +57,8 @@ type Environment interface {
 	GetSpreadLevel(nodeID uint64) int
 	// GetStealPercent returns how much of the CPU time that a node's machine asks for is withheld. The node may be this one.
 	GetStealPercent(nodeID uint64) int
+	// IsNodeImpaired reports whether a node, which may be this one, would fail calls as a leader. It is a hint.
+	IsNodeImpaired(nodeID uint64) bool
 	// IsNodeCatchingUp reports whether [Replica.IsCatchingUp] is true for any replica on the peer nodeID. It is a hint.
 	IsNodeCatchingUp(nodeID uint64) bool
 	// IsExcused reports whether the operator has declared that nodeID will never

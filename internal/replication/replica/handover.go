@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -33,6 +32,8 @@ const (
 	// A voter whose steal time exceeds the voters' median by more than a margin ranks after all others. The leader's margin
 	// is the wider one, so that leadership does not return at once. The median leaves a majority of the voters to share the groups.
 	leaderStealMarginPercent, successorStealMarginPercent = 15, 8
+	// These are added to a rank. stolenRank exceeds the length of any ranking.
+	stolenRank, impairedRank = 1 << 16, 1 << 17
 	// A group may change its leader once in leaderChangeTicks, and twice in a row. Each further change
 	// doubles slowTicks and preferredTicks, up to maxBackoffShift times. Under overload a node is slow
 	// because it leads, so leadership would otherwise move every few seconds.
@@ -115,16 +116,19 @@ func (state *handoverState) getPreferredTicks() int64 {
 	return preferredTicks
 }
 
-// getRank returns zero for the most preferred leader.
-func (replica *Replica) getRank(nodeID uint64) int {
+// getRank returns zero for the most preferred leader. If all nodes are impaired, their order is the usual one.
+func (replica *Replica) getRank(nodeID uint64) (rank int) {
+	if replica.environment.IsNodeImpaired(nodeID) {
+		rank = impairedRank
+	}
 	if len(replica.handover.rankings) == 0 {
-		return 0
+		return rank
 	}
 	ranking := replica.handover.rankings[min(replica.handover.spreadLevel, len(replica.handover.rankings)-1)]
 	if index := slices.Index(ranking, nodeID); index >= 0 {
-		return index
+		return rank + index
 	}
-	return len(ranking)
+	return rank + len(ranking)
 }
 
 func (replica *Replica) compareRanks(left, right *peer) int {
@@ -146,11 +150,15 @@ func (replica *Replica) findPreferredLeader() (preferred *peer) {
 	slices.Sort(stealPercents)
 	medianPercent := stealPercents[len(stealPercents)/2]
 	if getSteal(replica.nodeID) > medianPercent+leaderStealMarginPercent {
-		bestRank = math.MaxInt
+		// Its index in the ranking is dropped, so that it never hands over to a voter with the same defects.
+		bestRank += stolenRank - bestRank%stolenRank
 	}
 	for _, voter := range voters {
-		if rank := replica.getRank(voter.nodeID); rank < bestRank && !isMuchSlower(2*voter.latency, replica.handover.latency) &&
-			!replica.environment.IsNodeCatchingUp(voter.nodeID) && getSteal(voter.nodeID) <= medianPercent+successorStealMarginPercent {
+		rank := replica.getRank(voter.nodeID)
+		if getSteal(voter.nodeID) > medianPercent+successorStealMarginPercent {
+			rank += stolenRank
+		}
+		if rank < bestRank && !isMuchSlower(2*voter.latency, replica.handover.latency) && !replica.environment.IsNodeCatchingUp(voter.nodeID) {
 			preferred, bestRank = voter, rank
 		}
 	}

@@ -145,6 +145,29 @@ func TestVoterWithFarMoreStealTimeRanksLast(t *testing.T) {
 	}
 }
 
+func TestImpairedVoterRanksAfterAllOthers(t *testing.T) {
+	for _, testCase := range []struct {
+		ranking, impairedIDs []uint64
+		stealPercents        map[uint64]int
+		expectedID           uint64
+	}{
+		{[]uint64{1, 3, 2}, []uint64{1}, nil, 3},
+		{[]uint64{1, 3, 2}, []uint64{1, 3}, nil, 2},
+		{[]uint64{1, 3, 2}, []uint64{1, 2, 3}, nil, 0},
+		{[]uint64{3, 1, 2}, []uint64{3}, nil, 0},
+		{[]uint64{1, 3, 2}, []uint64{1, 3}, map[uint64]int{2: 60}, 2},
+		{[]uint64{1, 3, 2}, []uint64{2, 3}, map[uint64]int{1: 60}, 0},
+	} {
+		group, runTicks := newScriptedLeader(t)
+		group.SetLeaderRankings(testCase.ranking)
+		group.impairedIDs, group.stealPercents = testCase.impairedIDs, testCase.stealPercents
+		runTicks(preferredTicks+ticksPerSecond, 0, 0, 0)
+		if successorID := group.node.BasicStatus().LeadTransferee; successorID != testCase.expectedID {
+			t.Errorf("%+v: node 1 hands over to node %d", testCase, successorID)
+		}
+	}
+}
+
 func TestLeaderHandsOverSoonerAfterTheSpreadLevelRises(t *testing.T) {
 	for _, isRise := range []bool{false, true} {
 		group, runTicks := newScriptedLeader(t)

@@ -34,6 +34,7 @@ type scriptedGroup struct {
 	excusedIDs    []uint64
 	catchingUpIDs []uint64
 	stealPercents map[uint64]int
+	impairedIDs   []uint64
 	spreadLevels  map[uint64]int
 	// stoppedIDs are the nodes for which IsStopped is true.
 	stoppedIDs     []uint64
@@ -49,6 +50,10 @@ func (group *scriptedGroup) Send(message *wire.Message)        { group.sent = ap
 func (group *scriptedGroup) DrawRandom() uint64                { return group.random.Uint64() }
 func (*scriptedGroup) GetRoundTrip(uint64) time.Duration       { return 0 }
 func (group *scriptedGroup) GetStealPercent(nodeID uint64) int { return group.stealPercents[nodeID] }
+
+func (group *scriptedGroup) IsNodeImpaired(nodeID uint64) bool {
+	return slices.Contains(group.impairedIDs, nodeID)
+}
 
 func (group *scriptedGroup) IsNodeCatchingUp(nodeID uint64) bool {
 	return slices.Contains(group.catchingUpIDs, nodeID)

@@ -296,6 +296,11 @@ func (simulated *simulatedReplica) IsNodeCatchingUp(nodeID uint64) bool {
 	})
 }
 
+func (simulated *simulatedReplica) IsNodeImpaired(nodeID uint64) bool {
+	archiver := simulated.node.simulation.getNode(nodeID).archiver
+	return archiver != nil && archiver.writer.GetFailure(archiver.getClock()) != nil
+}
+
 // GetStealPercent gives a slow node enough steal time to rank last.
 func (simulated *simulatedReplica) GetStealPercent(nodeID uint64) int {
 	return 50 * simulated.GetSpreadLevel(nodeID)

@@ -21,6 +21,8 @@ import (
 
 var (
 	resolutionNumber = getFieldNumber(&statev1.ShardResult{}, "resolution")
+	enrollNumber     = getFieldNumber(&statev1.ShardCommand{}, "enroll")
+	digestsNumber    = getFieldNumber(&statev1.Enroll{}, "token_digests")
 	indexesNumber    = getFieldNumber(&pomonav1.ResolvePatientsResponse{}, "patient_indexes")
 )
 
@@ -30,28 +32,59 @@ type slotSample struct{ index, slotCount uint64 }
 // sampleSlots raises each shard's archivedSlotCount until ctx ends. Slots are assigned in order, and never reassigned.
 func (archiver *Archiver) sampleSlots(ctx context.Context) {
 	samples := make([]slotSample, archiver.configuration.Ledger.ShardCount)
+	// boundedIndexes has the restorable index for which boundArchivedSlots has last succeeded.
+	boundedIndexes := make([]uint64, len(samples))
 	for sleep(ctx, archive.FlushInterval/4, nil) {
 		for shard, sample := range samples {
 			group := archiver.groups[sharding.MakeShardID(uint32(shard))]
 			archiver.lockGate(group)
-			isArchived := group.gate.IsArchived(sample.index)
+			isArchived, restorableIndex := group.gate.IsArchived(sample.index), group.gate.GetRestorableIndex()
 			if group.mutex.Unlock(); !isArchived {
+				// A node that has started during the outage has no earlier sample.
+				if archiver.outage.Load() != nil && restorableIndex > boundedIndexes[shard] && archiver.boundArchivedSlots(ctx, group, restorableIndex) {
+					boundedIndexes[shard] = restorableIndex
+				}
 				continue
 			}
-			group.archivedSlotCount.Store(sample.slotCount)
+			group.archivedSlotCount.Store(max(group.archivedSlotCount.Load(), sample.slotCount))
 			if archiver.host.GetAppliedIndex(uint32(group.id)) <= sample.index {
 				continue
 			}
-			err := archiver.host.ReadLocal(uint32(group.id), func(machine statestore.StateMachine) {
-				if _, isLedgerMachine := machine.(*versioned.Machine); isLedgerMachine {
-					sample.slotCount = uint64(versioned.Unwrap(machine).(*budget.Shard).CountSlots())
-				}
-			})
+			slotCount, err := archiver.countSlots(group)
 			if index, _, positionErr := archiver.host.ReadAppliedPosition(ctx, uint32(group.id)); err == nil && positionErr == nil {
-				samples[shard] = slotSample{index, sample.slotCount}
+				samples[shard] = slotSample{index, slotCount}
 			}
 		}
 	}
+}
+
+func (archiver *Archiver) countSlots(shard *group) (slotCount uint64, err error) {
+	err = archiver.host.ReadLocal(uint32(shard.id), func(machine statestore.StateMachine) {
+		if _, isLedgerMachine := machine.(*versioned.Machine); isLedgerMachine {
+			slotCount = uint64(versioned.Unwrap(machine).(*budget.Shard).CountSlots())
+		}
+	})
+	return slotCount, err
+}
+
+// boundArchivedSlots raises archivedSlotCount to the shard's slots, less one for each token of an enrollment after
+// restorableIndex. No other command of a running ledger adds a slot. It returns false if it must be repeated.
+func (archiver *Archiver) boundArchivedSlots(ctx context.Context, shard *group, restorableIndex uint64) bool {
+	// The log is read afterwards, so it has every enrollment that slotCount includes.
+	slotCount, err := archiver.countSlots(shard)
+	if err != nil {
+		return false
+	}
+	_, isDropped, err := archiver.host.StartLogRead(ctx, uint32(shard.id), restorableIndex).VisitEntries(ctx, func(commands [][]byte) bool {
+		for _, command := range commands {
+			slotCount -= min(slotCount, uint64(len(findField(findField(command, enrollNumber), digestsNumber))/len(patient.Digest{})))
+		}
+		return true
+	})
+	if err == nil && !isDropped {
+		shard.archivedSlotCount.Store(max(shard.archivedSlotCount.Load(), slotCount))
+	}
+	return err == nil
 }
 
 // isArchivedResult reports whether a restore would give the marshalled result of a gated query the same meaning.

@@ -61,7 +61,13 @@ func TestUnarchivedEnrollmentBlocksOnlyItsOwnIndex(t *testing.T) {
 			return err == nil
 		})
 		request.OmitsIndexes = false
-		_, err := f.hospital.ResolvePatients(f.newBriefContext(), request)
-		testutil.ExpectFailure(t, err != nil, "the lookup of archived patients has the error %v", err)
+		testutil.WaitUntil(t, "the lookup of archived patients succeeds", func() bool {
+			_, err := f.hospital.ResolvePatients(f.newBriefContext(), request)
+			return err == nil
+		})
+		request.Tokens = joinTokens(unarchivedNumber)
+		if response, err := f.hospital.ResolvePatients(f.newBriefContext(), request); err == nil {
+			t.Errorf("the unarchived index %v was revealed", response.PatientIndexes)
+		}
 	})
 }

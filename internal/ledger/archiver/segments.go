@@ -115,6 +115,10 @@ func (loop *segmentLoop) countWrites() {
 		loop.outage.Store(&outage)
 	}
 	for _, write := range failed {
+		// An earlier write may have counted too soon after a mark to get its own.
+		for _, run := range loop.runsByWrite[write] {
+			loop.proposeMark(run.group)
+		}
 		delete(loop.runsByWrite, write)
 	}
 	for _, write := range counted {

@@ -23,6 +23,9 @@ const (
 	minBytesPerSecond = 250_000
 	// maxPendingCount bounds the unanswered writes, and so the memory and threads, of a location that hangs.
 	maxPendingCount = 4
+	// If a write takes slowWriteDuration, up to overlapCount overlap while calls wait. One more can still overtake them.
+	slowWriteDuration = 450 * time.Millisecond
+	overlapCount      = maxPendingCount - 1
 )
 
 // SegmentWriter decides when a node writes a segment, to which locations, and when it counts. It is not safe for
@@ -33,6 +36,7 @@ const (
 // once it answers in time. Safety never depends on the second copy: a restore fences and reads every location.
 //
 // A write that no location answers is overtaken by a later one with the same entries, and still counts if it succeeds.
+// If even the fastest location is slow, that happens sooner, so that a call waits little longer than its own write.
 type SegmentWriter struct {
 	// Locations may be replaced between calls.
 	Locations []*LocationState
@@ -40,6 +44,8 @@ type SegmentWriter struct {
 	undecided     []*Write
 	lastStartTime time.Time
 	hasLastFailed bool
+	// lastDuration is the time until the first copy of the latest segment that has counted, less that allowed for its transfer.
+	lastDuration time.Duration
 	// copySets has one element for each set of locations in which a segment has counted.
 	copySets []copySet
 }
@@ -87,7 +93,11 @@ func (writer *SegmentWriter) GetNextStartTime(isUrgent bool) time.Time {
 	isAwaited := func(write *Write) bool { return write.startTime.Equal(writer.lastStartTime) }
 	switch position := slices.IndexFunc(writer.undecided, isAwaited); {
 	case position >= 0:
-		return writer.lastStartTime.Add(FlushInterval + writer.undecided[position].transferDuration)
+		interval := FlushInterval
+		if isUrgent && writer.lastDuration >= slowWriteDuration && len(writer.undecided) < overlapCount {
+			interval = min(interval, writer.lastDuration/overlapCount)
+		}
+		return writer.lastStartTime.Add(interval + writer.undecided[position].transferDuration)
 	case !isUrgent && !writer.hasLastFailed:
 		return writer.lastStartTime.Add(FlushInterval)
 	case writer.hasLastFailed:
@@ -142,7 +152,10 @@ func (writer *SegmentWriter) TakeDecided(now time.Time) (counted, failed []*Writ
 		switch {
 		case len(write.successes) >= 2, len(write.successes) == 1 && !isAwaited:
 			counted, writer.hasLastFailed = append(counted, write), false
-			writer.recordCopies(write)
+			if write.hasSegment {
+				writer.lastDuration = write.firstSuccessTime.Sub(write.startTime) - write.transferDuration
+				writer.recordCopies(write)
+			}
 		case len(write.successes) == 0 && !isPending:
 			failed, writer.hasLastFailed = append(failed, write), true
 		default:
@@ -154,9 +167,6 @@ func (writer *SegmentWriter) TakeDecided(now time.Time) (counted, failed []*Writ
 }
 
 func (writer *SegmentWriter) recordCopies(write *Write) {
-	if !write.hasSegment {
-		return
-	}
 	for index, set := range writer.copySets {
 		if len(set.locations) == len(write.successes) && !slices.ContainsFunc(set.locations, func(location *LocationState) bool {
 			return !slices.Contains(write.successes, location)

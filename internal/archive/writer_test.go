@@ -167,3 +167,41 @@ func TestBackfillNeedsAFailedLocationOnlyForItsOwnSegments(t *testing.T) {
 	f.Locations = f.Locations[1:]
 	checkBackfill(true, f.second, third)
 }
+
+func TestWaitingCallDoesNotQueueBehindTheWriteOfASlowLocation(t *testing.T) {
+	const writeDuration = 900 * time.Millisecond
+	f := newWriterFixture(t)
+	startWrite := func(delay time.Duration) *Write {
+		write := f.startWrite(delay)
+		f.FinishAttempt(write, f.first, errTestFull, f.now)
+		return write
+	}
+	checkDelay := func(isUrgent bool, expected time.Duration) {
+		t.Helper()
+		if delay := f.GetNextStartTime(isUrgent).Sub(f.now); delay != expected {
+			t.Errorf("the next write starts after %v with isUrgent %v, expected %v", delay, isUrgent, expected)
+		}
+	}
+	f.FinishAttempt(startWrite(0), f.second, nil, f.now.Add(writeDuration))
+	f.checkCounted(writeDuration, 1)
+
+	writes := []*Write{startWrite(0)}
+	checkDelay(false, FlushInterval)
+	for range overlapCount - 1 {
+		checkDelay(true, writeDuration/overlapCount)
+		writes = append(writes, startWrite(writeDuration/overlapCount))
+	}
+	// The last pending write is kept for a location that hangs.
+	checkDelay(true, FlushInterval)
+	f.FinishAttempt(writes[0], f.second, nil, f.now.Add(writeDuration/overlapCount))
+	f.checkCounted(writeDuration/overlapCount, 1)
+	checkDelay(true, 0)
+
+	// A location that is quick again gets one write at a time.
+	f.FinishAttempt(startWrite(0), f.second, nil, f.now)
+	f.checkCounted(0, 1)
+	f.FinishAttempt(writes[1], f.second, errTestFull, f.now)
+	f.checkCounted(0, 0)
+	startWrite(0)
+	checkDelay(true, FlushInterval)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -96,9 +97,30 @@ func TestNewPolicyAppliesAtANodeThatMissedIt(t *testing.T) {
 func TestBudgetHasItsCeilingAtANodeThatMissedThePolicy(t *testing.T) {
 	t.Parallel()
 	f, token := startFixtureWithMissedPolicy(t, func(*fixture, patient.Token) {})
-	// One lookup is bounded by a second, which a loaded machine can exceed.
-	testutil.WaitUntil(t, "the budget's policy has its ceiling", func() bool {
-		return testutil.Must(f.hospital.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: token[:]})).Policy.MaxAllowanceShare == 1
+	budget := testutil.Must(f.hospital.GetBudget(f.ctx, &pomonav1.GetBudgetRequest{Token: token[:]}))
+	checkEqual(t, "max_allowance_share", budget.Policy.MaxAllowanceShare, 1)
+}
+
+func TestBudgetReadFailsUntilANodeHasItsPolicy(t *testing.T) {
+	t.Parallel()
+	f, token := startFixtureWithMissedPolicy(t, func(*fixture, patient.Token) {})
+	f.StopNodes(decisionNodeID)
+	// This client calls node 1, and does not retry.
+	operator := pomonav1connect.NewLedgerServiceClient(dialAsVersion(t, f.Cluster, "operator/admin", clusterversion.Current))
+	request := &pomonav1.GetBudgetRequest{Token: token[:]}
+	testutil.WaitUntil(t, "the read fails for lack of the policy", func() bool {
+		budget, err := operator.GetBudget(f.ctx, request)
+		if err == nil {
+			t.Fatalf("the budget has the policy {%v}, expected an error", budget.Policy)
+		}
+		return apierror.GetReason(err) == apierror.Unavailable && strings.Contains(err.Error(), `lacks policy "later"`)
+	})
+	policies := append(testutil.Must(f.operator.ListPolicies(f.ctx, &pomonav1.ListPoliciesRequest{})).Policies,
+		&pomonav1.Policy{Id: 1, Name: "later", MaxAllowanceShare: 0.25})
+	f.servePolicyExchange(decisionNodeID, policies)
+	testutil.WaitUntil(t, "the read has the peer's policy", func() bool {
+		budget, _ := operator.GetBudget(f.ctx, request)
+		return budget.GetPolicy().GetMaxAllowanceShare() == 0.25
 	})
 }
 

@@ -7,6 +7,9 @@ balance, and a policy with `max_allowance_share` 0.
 the shard's copy was returned. Version 3 has the same code. The cause is from reading it: 12 more runs of the test passed without the fix.
 
 **Fix.** A node that lacks the policy asks the catalog and every decision group at once, for at most a second. At first it asked only the catalog, and showed 0 for
-as long as that was down. If none answers, the read still returns the balance with the shard's copy, because a balance must depend only on its shard.
+as long as that was down. It then still returned the shard's copy if no group answered, so that a balance depended only on its shard. That is a wrong answer, so the node
+now also asks its peers' caches, and otherwise fails as `UNAVAILABLE`, which clients repeat at another node.
 
-**Test.** `TestBudgetHasItsCeilingAtANodeThatMissedThePolicy`.
+**Cost.** A read fails while no reachable node has ever cached the patient's policy.
+
+**Test.** `TestBudgetHasItsCeilingAtANodeThatMissedThePolicy` and `TestBudgetReadFailsUntilANodeHasItsPolicy`.

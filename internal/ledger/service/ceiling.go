@@ -204,23 +204,23 @@ func applyCeilings(costUnits []uint64, policies []*pomonav1.Policy) error {
 	return nil
 }
 
-// restoreCeiling replaces the shard's copy of the policy in budget, which may be nil, with the node's. A budget read must
-// depend on no other group, so the shard's copy stays if [Service.fetchPolicy] fails.
-func (service *Service) restoreCeiling(ctx context.Context, budget *pomonav1.GetBudgetResponse) {
-	if budget == nil {
-		return
-	}
+// restoreCeiling replaces the shard's copy of the policy in budget, which has no ceiling or floor, with the node's.
+func (service *Service) restoreCeiling(ctx context.Context, budget *pomonav1.GetBudgetResponse) error {
 	policyID := int(budget.Policy.GetId())
 	if policyID >= len(service.policies.GetPolicies()) {
 		service.fetchPolicy(ctx, policyID)
 	}
-	if policies := service.policies.GetPolicies(); policyID < len(policies) {
-		budget.Policy = policies[policyID]
+	policies := service.policies.GetPolicies()
+	if policyID >= len(policies) {
+		return apierror.New(apierror.Unavailable,
+			"the node lacks policy %q, and neither a group nor a peer has sent it: repeat the call", budget.Policy.GetName())
 	}
+	budget.Policy = policies[policyID]
+	return nil
 }
 
-// fetchPolicy asks the catalog and every decision group, until the cache has policyID. Each of them stores every policy
-// whose creation was acknowledged.
+// fetchPolicy asks the catalog, every decision group and every peer, until the cache has policyID. Each group stores every
+// policy whose creation was acknowledged. A peer's cache serves while only the patient's shard has a quorum.
 func (service *Service) fetchPolicy(ctx context.Context, policyID int) {
 	ctx, cancel := context.WithTimeout(ctx, ceilingLookupTimeout)
 	defer cancel()
@@ -235,6 +235,10 @@ func (service *Service) fetchPolicy(ctx context.Context, policyID int) {
 	startFetch(func() []*pomonav1.Policy {
 		policies, _ := service.policies.ListPolicies(ctx)
 		return policies
+	})
+	startFetch(func() []*pomonav1.Policy {
+		service.policies.FetchFromPeers(ctx, policycache.ComputeVersion(service.policies.GetPolicies()))
+		return nil
 	})
 	for index := range uint32(service.getLayout().DecisionGroupCount) {
 		startFetch(func() []*pomonav1.Policy {

@@ -155,8 +155,13 @@ func (service *Service) GetBudget(ctx context.Context, request *pomonav1.GetBudg
 		return nil, err
 	}
 	response, err := service.readBudget(ctx, token, request.IncludeStatement)
-	service.restoreCeiling(ctx, response)
-	return response, err
+	if err == nil {
+		err = service.restoreCeiling(ctx, response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // ListBudgets implements LedgerService.

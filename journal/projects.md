@@ -41,9 +41,7 @@ A study that followed a stop at once was sometimes refused. The leader's loop ha
 refused call's own pass took that grant for one whose study was still being created. A pass now reads the study to tell the two apart.
 
 At first a new study could be checked against a project that had not yet adopted its earlier studies; see
-`bugs/projects-grant-before-adoption.md`. One limit remains: a node whose clock jumps ahead unlocks the pool early; the pool then waits for that time, and
-projects' shares still hold. Two fixes were rejected by reasoning. Taking the units back at the next earlier time leaves the grants that the jump has started, and lets a
-slow clock date a new grant as abandoned. A monotonic clock would keep a wrong time of the boot after its correction. A fix needs the time of a majority of the nodes.
+`bugs/projects-grant-before-adoption.md`. A node whose clock jumped ahead unlocked the pool early; see `bugs/pool-follows-one-clock.md`.
 
 ## The order of the queue
 

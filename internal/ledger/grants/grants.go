@@ -30,6 +30,7 @@ import (
 // Groups is the part of a router that this package uses.
 type Groups interface {
 	GetLayout() sharding.Layout
+	ReadMajorityTime(context.Context) (time.Time, error)
 	FindStudyGroup(ctx context.Context, name string) (sharding.GroupID, error)
 	ProposeToCatalog(context.Context, *statev1.CatalogCommand) (*statev1.CatalogResult, error)
 	QueryCatalog(context.Context, *statev1.CatalogQuery) (*statev1.CatalogResult, error)
@@ -39,7 +40,11 @@ type Groups interface {
 
 // ProposeCommand applies command to the catalog, in the name of actor.
 func (reconciler *Reconciler) ProposeCommand(ctx context.Context, actor string, command *statev1.ProjectCommand) (*statev1.ProjectResult, error) {
-	command.Caller = &statev1.Caller{Actor: actor, TimeUnixNs: reconciler.ReadClock().UnixNano()}
+	now, err := reconciler.Groups.ReadMajorityTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	command.Caller = &statev1.Caller{Actor: actor, TimeUnixNs: now.UnixNano()}
 	result, err := reconciler.Groups.ProposeToCatalog(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_Project{Project: command}})
 	return result.GetProject(), err
 }

@@ -39,7 +39,6 @@ type Reconciler struct {
 	Groups Groups
 	// MergePolicies is [policycache.Cache.MergePolicies].
 	MergePolicies func([]*pomonav1.Policy) []*pomonav1.Policy
-	ReadClock     func() time.Time
 
 	// plansByStudy maps the name of an open study to its *plan, so that a pass reads no specification twice.
 	plansByStudy sync.Map
@@ -55,6 +54,7 @@ type plan struct {
 // pass is what one call of Reconcile has read from the catalog.
 type pass struct {
 	*Reconciler
+	now            time.Time
 	work           *statev1.ProjectResult
 	policies       []*pomonav1.Policy
 	projectsByName map[string]*pomonav1.Project
@@ -66,7 +66,7 @@ func (reconciler *Reconciler) Reconcile(ctx context.Context) error {
 	listings := reconciler.listOpenStudies(ctx)
 	current, err := reconciler.readCatalog(ctx, listings[0])
 	if err == nil && slices.ContainsFunc(current.work.Grants, func(grant *pomonav1.Grant) bool {
-		return grant.QueuePosition == 1 && grant.ExpectedStartUnixMs <= reconciler.ReadClock().UnixMilli()
+		return grant.QueuePosition == 1 && grant.ExpectedStartUnixMs <= current.now.UnixMilli()
 	}) {
 		if _, err = reconciler.ProposeCommand(ctx, "", &statev1.ProjectCommand{}); err == nil {
 			current, err = reconciler.readCatalog(ctx, listings[0])
@@ -129,7 +129,11 @@ func (reconciler *Reconciler) listOpenStudies(ctx context.Context) []*statev1.Gr
 
 // readCatalog also reads the changes that decision group 0 lacks, unless firstListing is nil.
 func (reconciler *Reconciler) readCatalog(ctx context.Context, firstListing *statev1.GrantResult) (*pass, error) {
-	query := &statev1.GetGrantWork{TimeUnixMs: reconciler.ReadClock().UnixMilli(), AfterNumber: math.MaxUint64}
+	now, err := reconciler.Groups.ReadMajorityTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	query := &statev1.GetGrantWork{TimeUnixMs: now.UnixMilli(), AfterNumber: math.MaxUint64}
 	if firstListing != nil {
 		query.AfterNumber = firstListing.ChangeNumber
 	}
@@ -138,7 +142,7 @@ func (reconciler *Reconciler) readCatalog(ctx context.Context, firstListing *sta
 	if err != nil {
 		return nil, err
 	}
-	current := &pass{reconciler, result.Project, reconciler.MergePolicies(result.Policies), map[string]*pomonav1.Project{}}
+	current := &pass{reconciler, now, result.Project, reconciler.MergePolicies(result.Policies), map[string]*pomonav1.Project{}}
 	for _, project := range result.Project.GetProjects() {
 		current.projectsByName[project.Name] = project
 	}
@@ -212,7 +216,7 @@ func (current *pass) reconcileStudy(ctx context.Context, study *statev1.OpenStud
 // reconcileUnlistedGrant returns a grant that no open study has, unless its study may be about to be created. A grant that is
 // closed and not yet returned is unlisted too, and must not delay the project's next study.
 func (current *pass) reconcileUnlistedGrant(ctx context.Context, grant *pomonav1.Grant) error {
-	if !isAbandoned(grant, current.ReadClock()) {
+	if !isAbandoned(grant, current.now) {
 		study, err := current.readStudy(ctx, grant.Study)
 		if err != nil && apierror.GetReason(err) != apierror.NotFound {
 			return err

@@ -54,11 +54,12 @@ type ledger struct {
 	reconciler *grants.Reconciler
 }
 
+func (ledger *ledger) ReadMajorityTime(context.Context) (time.Time, error) { return ledger.now, nil }
+
 func newLedger(seed uint64) *ledger {
 	created := &ledger{random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), groups: map[sharding.GroupID]*group{}}
 	created.reconciler = &grants.Reconciler{
 		Groups: created, MergePolicies: func(policies []*pomonav1.Policy) []*pomonav1.Policy { return policies },
-		ReadClock: func() time.Time { return created.now },
 	}
 	for _, id := range []sharding.GroupID{sharding.Catalog, sharding.MakeDecisionGroupID(0), sharding.MakeDecisionGroupID(1)} {
 		created.replayLog(id, nil)

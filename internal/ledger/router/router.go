@@ -69,6 +69,7 @@ type Router struct {
 
 	awaitedNodes awaitedNodeCache
 	owners       *OwnerFinder
+	clock        majorityClock
 }
 
 // New returns a router that works until ctx ends.

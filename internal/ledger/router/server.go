@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"time"
 
 	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -110,6 +111,7 @@ func (router *Router) ListReplicas(ctx context.Context, request *peerv1.ListRepl
 	response := &peerv1.ListReplicasResponse{
 		ShardCount:         uint32(router.options.Layout.ShardCount),
 		DecisionGroupCount: uint32(router.options.Layout.DecisionGroupCount),
+		TimeUnixNs:         time.Now().UnixNano(),
 	}
 	response.Version, response.Callers = clusterversion.Current, router.options.Callers.ListServers()
 	response.ShedWork, response.Archive = router.options.Admission.ListShedWork(), router.options.Archiver.GetStatus()

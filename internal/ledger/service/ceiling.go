@@ -41,7 +41,9 @@ func (service *Service) UpdatePolicy(
 		UnlockPerYear: request.UnlockPerYear, TransactionFloor: request.TransactionFloor,
 	}
 	if err := service.requireVersion(clusterversion.Fourth, "unlock_per_year or transaction_floor"); err == nil {
-		update.Caller = describeCaller(ctx)
+		if update.Caller, err = service.describePolicyCaller(ctx); err != nil {
+			return nil, err
+		}
 	} else if update.UnlockPerYear != nil || update.TransactionFloor != nil {
 		return nil, err
 	}

@@ -22,12 +22,20 @@ func (service *Service) CreatePolicy(ctx context.Context, request *pomonav1.Crea
 	}
 	command := &statev1.CreatePolicy{Request: makePolicyParameters(request), Policy: policy}
 	if service.members.Placements.GetClusterVersion() >= clusterversion.Fifth {
-		command.Caller = describeCaller(ctx)
+		if command.Caller, err = service.describePolicyCaller(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if policy, err = service.policies.CreatePolicy(ctx, command); err != nil {
 		return nil, err
 	}
 	return &pomonav1.CreatePolicyResponse{Policy: policy}, service.publishPolicies(ctx)
+}
+
+// describePolicyCaller is [describeCaller] for a command that advances the pools.
+func (service *Service) describePolicyCaller(ctx context.Context) (*statev1.Caller, error) {
+	now, err := service.router.ReadMajorityTime(ctx)
+	return &statev1.Caller{Actor: getActor(ctx), TimeUnixNs: now.UnixNano()}, err
 }
 
 func makePolicyParameters(request *pomonav1.CreatePolicyRequest) *statev1.PolicyParameters {

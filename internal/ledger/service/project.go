@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -98,10 +97,16 @@ func (service *Service) UpdateProject(ctx context.Context, request *pomonav1.Upd
 	return &pomonav1.UpdateProjectResponse{Project: project}, err
 }
 
-func (service *Service) queryProjects(ctx context.Context, query *statev1.CatalogQuery) (*statev1.ProjectResult, error) {
+// queryProjects sets timeUnixMs, which is a field of query.
+func (service *Service) queryProjects(ctx context.Context, query *statev1.CatalogQuery, timeUnixMs *int64) (*statev1.ProjectResult, error) {
 	if err := service.requireVersion(clusterversion.Fourth, "a project"); err != nil {
 		return nil, err
 	}
+	now, err := service.router.ReadMajorityTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	*timeUnixMs = now.UnixMilli()
 	result, err := service.router.QueryCatalog(router.WithLargeResult(ctx), query)
 	if err != nil {
 		return nil, err
@@ -115,9 +120,9 @@ func isHiddenProject(ctx context.Context, project *pomonav1.Project) bool {
 
 // ListProjects implements LedgerService.
 func (service *Service) ListProjects(ctx context.Context, request *pomonav1.ListProjectsRequest) (*pomonav1.ListProjectsResponse, error) {
-	listing := &statev1.ListProjects{TimeUnixMs: time.Now().UnixMilli(), Paged: request.Paged, AfterName: request.AfterName}
+	listing := &statev1.ListProjects{Paged: request.Paged, AfterName: request.AfterName}
 	for {
-		result, err := service.queryProjects(ctx, &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListProjects{ListProjects: listing}})
+		result, err := service.queryProjects(ctx, &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_ListProjects{ListProjects: listing}}, &listing.TimeUnixMs)
 		if err != nil {
 			return nil, err
 		}
@@ -144,8 +149,8 @@ func (service *Service) GetProject(ctx context.Context, request *pomonav1.GetPro
 	if err := validateProjectName("name", cmp.Or(request.Name, getActor(ctx))); err != nil {
 		return nil, err
 	}
-	query := &statev1.GetProject{Project: request.Name, Owner: getActor(ctx), TimeUnixMs: time.Now().UnixMilli()}
-	result, err := service.queryProjects(ctx, &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_GetProject{GetProject: query}})
+	query := &statev1.GetProject{Project: request.Name, Owner: getActor(ctx)}
+	result, err := service.queryProjects(ctx, &statev1.CatalogQuery{Operation: &statev1.CatalogQuery_GetProject{GetProject: query}}, &query.TimeUnixMs)
 	if err != nil {
 		return nil, err
 	}

@@ -91,7 +91,7 @@ func NewHandler(
 		members:     members,
 		manifests:   manifests,
 		coordinator: coordinator.New(ctx, router),
-		grants:      &grants.Reconciler{Groups: router, MergePolicies: policies.MergePolicies, ReadClock: time.Now},
+		grants:      &grants.Reconciler{Groups: router, MergePolicies: policies.MergePolicies},
 	}
 	service.probeClients = &probeClients{dialer: dialer}
 	context.AfterFunc(ctx, service.probeClients.closeIdleConnections)

@@ -504,7 +504,9 @@ type ListReplicasResponse struct {
 	ShedWork []*v1.ShedWork        `protobuf:"bytes,6,rep,name=shed_work,json=shedWork,proto3" json:"shed_work,omitempty"`
 	Archive  *v1.NodeArchiveStatus `protobuf:"bytes,8,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The response of each of proxied_node_ids that has answered the node, by node ID.
-	ProxiedNodes  map[uint64]*ListReplicasResponse `protobuf:"bytes,9,rep,name=proxied_nodes,json=proxiedNodes,proto3" json:"proxied_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ProxiedNodes map[uint64]*ListReplicasResponse `protobuf:"bytes,9,rep,name=proxied_nodes,json=proxiedNodes,proto3" json:"proxied_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node's wall clock. Zero below version 5.
+	TimeUnixNs    int64 `protobuf:"varint,15,opt,name=time_unix_ns,json=timeUnixNs,proto3" json:"time_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *ListReplicasResponse) GetProxiedNodes() map[uint64]*ListReplicasRespons
 		return x.ProxiedNodes
 	}
 	return nil
+}
+
+func (x *ListReplicasResponse) GetTimeUnixNs() int64 {
+	if x != nil {
+		return x.TimeUnixNs
+	}
+	return 0
 }
 
 type Replica struct {
@@ -1126,7 +1135,7 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\x10awaited_call_ids\x18\x06 \x03(\x06R\x0eawaitedCallIds\x12(\n" +
 	"\x10unknown_call_ids\x18\a \x03(\x06R\x0eunknownCallIds\"?\n" +
 	"\x13ListReplicasRequest\x12(\n" +
-	"\x10proxied_node_ids\x18\x01 \x03(\x04R\x0eproxiedNodeIds\"\xa0\x04\n" +
+	"\x10proxied_node_ids\x18\x01 \x03(\x04R\x0eproxiedNodeIds\"\xc2\x04\n" +
 	"\x14ListReplicasResponse\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.pomona.peer.v1.ReplicaR\breplicas\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1136,7 +1145,9 @@ const file_pomona_peer_v1_peer_proto_rawDesc = "" +
 	"\acallers\x18\x05 \x03(\v2\x18.pomona.v1.ServerVersionR\acallers\x120\n" +
 	"\tshed_work\x18\x06 \x03(\v2\x13.pomona.v1.ShedWorkR\bshedWork\x126\n" +
 	"\aarchive\x18\b \x01(\v2\x1c.pomona.v1.NodeArchiveStatusR\aarchive\x12[\n" +
-	"\rproxied_nodes\x18\t \x03(\v26.pomona.peer.v1.ListReplicasResponse.ProxiedNodesEntryR\fproxiedNodes\x1ae\n" +
+	"\rproxied_nodes\x18\t \x03(\v26.pomona.peer.v1.ListReplicasResponse.ProxiedNodesEntryR\fproxiedNodes\x12 \n" +
+	"\ftime_unix_ns\x18\x0f \x01(\x03R\n" +
+	"timeUnixNs\x1ae\n" +
 	"\x11ProxiedNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12:\n" +
 	"\x05value\x18\x02 \x01(\v2$.pomona.peer.v1.ListReplicasResponseR\x05value:\x028\x01J\x04\b\a\x10\b\"\x94\x02\n" +

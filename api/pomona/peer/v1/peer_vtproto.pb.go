@@ -445,6 +445,11 @@ func (m *ListReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeUnixNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixNs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.ProxiedNodes) > 0 {
 		for k := range m.ProxiedNodes {
 			v := m.ProxiedNodes[k]
@@ -1334,6 +1339,9 @@ func (m *ListReplicasResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.TimeUnixNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUnixNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2880,6 +2888,25 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProxiedNodes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnixNs", wireType)
+			}
+			m.TimeUnixNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUnixNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,9 +38,9 @@ were therefore enrolled at version 1, and never repeated. Each shard lists them 
 | Deny patients without any prior spend too | Version 1 also dropped a value that followed a first enrollment without one. |
 | Only an import with a `prior_spend` column restates | A hospital may have a list of patients and a separate file of spend. One without any spend needs the operator's confirmation. |
 | Count every import of versions 2 to 4 | An access record does not say whether the file had the column, and those versions' upgrade steps asked for the repetition. |
-| A restore of a backup of version 2 or 3 lists the patients whom it enrolls | They have neither a hospital nor an access record, like the operator's of version 1. Guessing them from their slots freed real ones, who overspent. So those of an earlier release's restore are denied until a confirmation. |
+| A restore of a backup of version 2 or 3 lists the patients whom it enrolls | They have neither a hospital nor an access record, like the operator's of version 1. Guessing them from their slots freed real ones, who overspent. Those of an earlier release's restore are freed if version 1 did not create their policy, and otherwise denied until a confirmation. |
 | A hospital's confirmation omits patients with prior spend and another hospital | A model tester confirmed north in the second history above, and south's restatement then replaced north's value. |
-| Move a duplicate's hospitals to its kept token | Hospitals stop listing a duplicate, and its dropped value is the person's. An import of the kept token first freed the person, who overspent, because that row omits the duplicate's value. Now only a confirmation does. |
+| Move a duplicate's hospitals to its kept token | Hospitals stop listing a duplicate, and its dropped value is the person's. An import of the kept token first freed the person, who overspent, because that row omits the duplicate's value. Now the kept token awaits each pair of a hospital and a duplicate; see `bugs/duplicate-restatement.md`. |
 
 The shard reads its access log once for this, while no other command runs. Two cases leave no trace: a value that the operator stated for a hospital's patient,
 and a hospital that imported a patient at versions 2 to 4 without repeating its value.

@@ -81,6 +81,7 @@ func TestArchiveAndBackupOfFourthReleaseRestore(t *testing.T) {
 			cluster.eraseDisks(cluster.LedgerNodes...)
 			testutil.Must(cluster.prepareRestore(append(flags, "--lost-at", truth.LostAt)...))
 			cluster.restoreNodes(cluster.LedgerNodes, flags...)
+			cluster.checkNobodyIsUnrestated()
 			cluster.checkFourthReleaseState(truth, shareUnits)
 			if study := cluster.getStudy(); study.State != pomonav1.StudyState_STUDY_STATE_PAUSED || study.LatestVersion != truth.LatestVersion {
 				t.Errorf("study is %v, expected it to be paused at version %d", study, truth.LatestVersion)

@@ -76,11 +76,12 @@ func (cluster *fixture) checkBudgets(truth lostLedger) {
 // checkNobodyIsUnrestated is for a ledger that began after version 1.
 func (cluster *fixture) checkNobodyIsUnrestated() {
 	// A confirmation brings every shard to version 5, and this one names no hospital of the ledger.
-	output := testutil.Must(cluster.runCommand("admin", "patients", "prior-spend", "confirm", "--hospital=absent"))
-	var result map[string]int
-	if err := json.Unmarshal(output, &result); err != nil || len(result) != 2 || result["confirmed_count"]+result["unrestated_count"] != 0 {
-		cluster.t.Errorf("the confirmation printed %s, expected two counts of 0", output)
-	}
+	// Kept tokens are denied from then until the migration has run.
+	testutil.WaitUntil(cluster.t, "the confirmation prints two counts of 0", func() bool {
+		output := testutil.Must(cluster.runCommand("admin", "patients", "prior-spend", "confirm", "--hospital=absent"))
+		var result map[string]int
+		return json.Unmarshal(output, &result) == nil && len(result) == 2 && result["confirmed_count"]+result["unrestated_count"] == 0
+	})
 }
 
 func TestBackupOfAnEarlierReleaseRestoresAndArchives(t *testing.T) {
@@ -132,6 +133,7 @@ func TestLogsOfAnEarlierReleaseAttributeItsTransactions(t *testing.T) {
 	cluster, truth := openStoredBackup(t, "testdata/release-3-logs-backup.zip")
 	testutil.Must(cluster.prepareReleasedBackup(truth, "--no-receipts-from=_operator", "--audit-log=audit.jsonl", "--access-log=access.jsonl"))
 	cluster.restoreNodes(cluster.LedgerNodes, "--repository=repository", "--key=key")
+	cluster.checkNobodyIsUnrestated()
 	for position, expected := range truth.Budgets {
 		budget := cluster.getBudget(client.Token(testutil.Must(hex.DecodeString(expected.Token))))
 		if position == 4 || position == 5 {

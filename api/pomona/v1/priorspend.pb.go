@@ -216,8 +216,8 @@ type PersonPriorSpend struct {
 	MergePending bool `protobuf:"varint,5,opt,name=merge_pending,json=mergePending,proto3" json:"merge_pending,omitempty"`
 	// The hospitals that enrolled the person at version 1, and have not restated
 	// the prior spend since. The empty name is the operator. The person is denied
-	// unless there is none. NAME/merged is the hospital of a duplicate, which only a
-	// confirmation with all ends.
+	// unless there is none. NAME/merged is a hospital that has yet to import one of the
+	// person's duplicates. */merged stands for any, until the upgrade has checked them.
 	UnrestatedHospitals []string `protobuf:"bytes,6,rep,name=unrestated_hospitals,json=unrestatedHospitals,proto3" json:"unrestated_hospitals,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

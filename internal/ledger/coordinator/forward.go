@@ -55,11 +55,13 @@ func (protocol *Protocol) declareBatch(
 	}
 	response := &pomonav1.EnrollPatientsResponse{}
 	var unconvertedDigests []byte
+	var enrollResult *statev1.ShardResult
 	for parts, forwardCount := []shardTokens{batch}, uint64(1); len(parts) > 0; forwardCount++ {
 		results, err := protocol.proposeToShards(ctx, parts, makeCommand)
 		if err != nil {
 			return nil, err
 		}
+		enrollResult = cmp.Or(enrollResult, results[0])
 		var forwarded shardTokens
 		namedIndexes := map[uint32]patient.Index{}
 		for index, result := range results {
@@ -94,7 +96,7 @@ func (protocol *Protocol) declareBatch(
 			return &statev1.ShardCommand{Operation: &statev1.ShardCommand_DeclarePriorSpend{DeclarePriorSpend: declaration}}
 		}
 	}
-	return response, protocol.convertMerges(ctx, unconvertedDigests)
+	return response, cmp.Or(protocol.convertMerges(ctx, unconvertedDigests), protocol.restateDuplicates(ctx, enroll, enrollResult))
 }
 
 // appendSelected appends the elements of source at offsets.

@@ -72,7 +72,7 @@ func (protocol *Protocol) MergePatients(ctx context.Context, merge Merge) (isFin
 		return false, err
 	}
 	for position, duplicate := range tokens[1:] {
-		if err := protocol.moveUnrestated(ctx, result.Person.TokenDigests[1+position], duplicate.balance.UnrestatedHospitals); err != nil {
+		if err := protocol.awaitDuplicate(ctx, result.Person.TokenDigests[1+position], duplicate.balance); err != nil {
 			return false, err
 		}
 	}

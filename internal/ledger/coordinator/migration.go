@@ -54,14 +54,9 @@ func (protocol *Protocol) MigratePriorSpend(ctx context.Context, shard uint32) (
 
 // convertMerges calls [Protocol.convertMerge] for each of the concatenated keptDigests. A shard does not list a
 // converted merge again, so a call that times out makes progress.
-func (protocol *Protocol) convertMerges(ctx context.Context, keptDigests []byte) (err error) {
+func (protocol *Protocol) convertMerges(ctx context.Context, keptDigests []byte) error {
 	sorted := slices.SortedFunc(slices.Chunk(keptDigests, patient.DigestSize), bytes.Compare)
-	for digests := range slices.Chunk(slices.CompactFunc(sorted, bytes.Equal), maxConcurrentConversionCount) {
-		errs := make([]error, len(digests))
-		runInParallel(len(digests), func(index int) { errs[index] = protocol.convertMerge(ctx, digests[index]) })
-		err = cmp.Or(err, cmp.Or(errs...))
-	}
-	return err
+	return runInBatches(slices.CompactFunc(sorted, bytes.Equal), func(digest []byte) error { return protocol.convertMerge(ctx, digest) })
 }
 
 // convertMerge gives a merge that finished at an earlier version its duplicates' prior spend in the current format. It

@@ -79,8 +79,12 @@ func (manager *Manager) convertPriorSpend(ctx context.Context, id sharding.Group
 	return isFinished
 }
 
-// moveUnrestated denies the kept token of each duplicate whose prior spend of version 1 is unrestated.
+// moveUnrestated frees each kept token, unless a duplicate's prior spend of version 1 is unrestated.
 func (manager *Manager) moveUnrestated(ctx context.Context, id sharding.GroupID) bool {
+	// The entry denies the kept tokens, so the step follows it at once.
+	if manager.Router.EnterClusterVersion(ctx, id) != nil {
+		return false
+	}
 	isFinished, _ := coordinator.New(ctx, manager.Router).MoveUnrestatedDuplicates(ctx, id.GetIndex())
 	return isFinished
 }

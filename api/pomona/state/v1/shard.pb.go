@@ -102,6 +102,7 @@ type ShardCommand struct {
 	//	*ShardCommand_MigratePriorSpend
 	//	*ShardCommand_ConfirmPriorSpend
 	//	*ShardCommand_MoveUnrestated
+	//	*ShardCommand_ClearUnrestated
 	//	*ShardCommand_ReserveBatch
 	Operation     isShardCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -262,6 +263,15 @@ func (x *ShardCommand) GetMoveUnrestated() *MoveUnrestated {
 	return nil
 }
 
+func (x *ShardCommand) GetClearUnrestated() *ClearUnrestated {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardCommand_ClearUnrestated); ok {
+			return x.ClearUnrestated
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetReserveBatch() *ReserveBatch {
 	if x != nil {
 		if x, ok := x.Operation.(*ShardCommand_ReserveBatch); ok {
@@ -327,6 +337,10 @@ type ShardCommand_MoveUnrestated struct {
 	MoveUnrestated *MoveUnrestated `protobuf:"bytes,56,opt,name=move_unrestated,json=moveUnrestated,proto3,oneof"`
 }
 
+type ShardCommand_ClearUnrestated struct {
+	ClearUnrestated *ClearUnrestated `protobuf:"bytes,57,opt,name=clear_unrestated,json=clearUnrestated,proto3,oneof"`
+}
+
 type ShardCommand_ReserveBatch struct {
 	ReserveBatch *ReserveBatch `protobuf:"bytes,60,opt,name=reserve_batch,json=reserveBatch,proto3,oneof"`
 }
@@ -356,6 +370,8 @@ func (*ShardCommand_MigratePriorSpend) isShardCommand_Operation() {}
 func (*ShardCommand_ConfirmPriorSpend) isShardCommand_Operation() {}
 
 func (*ShardCommand_MoveUnrestated) isShardCommand_Operation() {}
+
+func (*ShardCommand_ClearUnrestated) isShardCommand_Operation() {}
 
 func (*ShardCommand_ReserveBatch) isShardCommand_Operation() {}
 
@@ -694,6 +710,9 @@ type ShardResult struct {
 	PriorSpendReviews     *v1.ListPriorSpendReviewsResponse `protobuf:"bytes,56,opt,name=prior_spend_reviews,json=priorSpendReviews,proto3" json:"prior_spend_reviews,omitempty"`
 	// For MigratePriorSpend and GetMigrationProgress.
 	MigrationProgress *MigrationProgress `protobuf:"bytes,57,opt,name=migration_progress,json=migrationProgress,proto3" json:"migration_progress,omitempty"`
+	// For Enroll: the positions of the duplicates that it restates. The caller
+	// proposes MoveUnrestated for each, after it has forwarded their values.
+	RestatedPositions []uint32 `protobuf:"varint,58,rep,packed,name=restated_positions,json=restatedPositions,proto3" json:"restated_positions,omitempty"`
 	// For a Reserve with counts_exhausted: the patients whom it would also have denied
 	// without any other hold. Withdrawn patients do not count.
 	ExhaustedCount uint64 `protobuf:"varint,90,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
@@ -895,6 +914,13 @@ func (x *ShardResult) GetPriorSpendReviews() *v1.ListPriorSpendReviewsResponse {
 func (x *ShardResult) GetMigrationProgress() *MigrationProgress {
 	if x != nil {
 		return x.MigrationProgress
+	}
+	return nil
+}
+
+func (x *ShardResult) GetRestatedPositions() []uint32 {
+	if x != nil {
+		return x.RestatedPositions
 	}
 	return nil
 }
@@ -3427,14 +3453,18 @@ func (x *ConfirmPriorSpend) GetCaller() *Caller {
 	return nil
 }
 
-// MoveUnrestated moves a duplicate's unrestated enrollments to its kept token.
-// The first command adds them: a duplicate only answers with its kept token. The
-// second one removes them from the duplicate, and changes no other token.
+// MoveUnrestated makes a kept token await its duplicate's unrestated enrollments,
+// or ends that. The first command changes the kept token: a duplicate only answers
+// with its kept token. The second one, with at_duplicate, records at the duplicate
+// that the first is applied.
 type MoveUnrestated struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TokenDigest   []byte                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
-	Hospitals     []string               `protobuf:"bytes,2,rep,name=hospitals,proto3" json:"hospitals,omitempty"`
-	Removes       bool                   `protobuf:"varint,3,opt,name=removes,proto3" json:"removes,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TokenDigest    []byte                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	Hospitals      []string               `protobuf:"bytes,2,rep,name=hospitals,proto3" json:"hospitals,omitempty"`
+	AtDuplicate    bool                   `protobuf:"varint,3,opt,name=at_duplicate,json=atDuplicate,proto3" json:"at_duplicate,omitempty"`
+	DuplicateIndex uint32                 `protobuf:"varint,4,opt,name=duplicate_index,json=duplicateIndex,proto3" json:"duplicate_index,omitempty"`
+	// The hospitals have restated the duplicate, and the kept token has their values.
+	IsRestated    bool `protobuf:"varint,5,opt,name=is_restated,json=isRestated,proto3" json:"is_restated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3483,9 +3513,79 @@ func (x *MoveUnrestated) GetHospitals() []string {
 	return nil
 }
 
-func (x *MoveUnrestated) GetRemoves() bool {
+func (x *MoveUnrestated) GetAtDuplicate() bool {
 	if x != nil {
-		return x.Removes
+		return x.AtDuplicate
+	}
+	return false
+}
+
+func (x *MoveUnrestated) GetDuplicateIndex() uint32 {
+	if x != nil {
+		return x.DuplicateIndex
+	}
+	return 0
+}
+
+func (x *MoveUnrestated) GetIsRestated() bool {
+	if x != nil {
+		return x.IsRestated
+	}
+	return false
+}
+
+// ClearUnrestated ends denials that a shard has imposed on entering version 5, for
+// lack of what only other groups know.
+type ClearUnrestated struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Policies that version 1 did not create. It enrolled none of their patients.
+	LaterPolicyIds []uint32 `protobuf:"varint,1,rep,packed,name=later_policy_ids,json=laterPolicyIds,proto3" json:"later_policy_ids,omitempty"`
+	// No shard has a duplicate that needs MoveUnrestated.
+	AreDuplicatesMoved bool `protobuf:"varint,2,opt,name=are_duplicates_moved,json=areDuplicatesMoved,proto3" json:"are_duplicates_moved,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ClearUnrestated) Reset() {
+	*x = ClearUnrestated{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearUnrestated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearUnrestated) ProtoMessage() {}
+
+func (x *ClearUnrestated) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearUnrestated.ProtoReflect.Descriptor instead.
+func (*ClearUnrestated) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ClearUnrestated) GetLaterPolicyIds() []uint32 {
+	if x != nil {
+		return x.LaterPolicyIds
+	}
+	return nil
+}
+
+func (x *ClearUnrestated) GetAreDuplicatesMoved() bool {
+	if x != nil {
+		return x.AreDuplicatesMoved
 	}
 	return false
 }
@@ -3507,7 +3607,7 @@ type CorrectPriorSpend struct {
 
 func (x *CorrectPriorSpend) Reset() {
 	*x = CorrectPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3619,7 @@ func (x *CorrectPriorSpend) String() string {
 func (*CorrectPriorSpend) ProtoMessage() {}
 
 func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3632,7 @@ func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorrectPriorSpend.ProtoReflect.Descriptor instead.
 func (*CorrectPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CorrectPriorSpend) GetPatient() *ShardPatient {
@@ -3587,7 +3687,7 @@ type MigratePriorSpend struct {
 
 func (x *MigratePriorSpend) Reset() {
 	*x = MigratePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3699,7 @@ func (x *MigratePriorSpend) String() string {
 func (*MigratePriorSpend) ProtoMessage() {}
 
 func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3712,7 @@ func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigratePriorSpend.ProtoReflect.Descriptor instead.
 func (*MigratePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 type GetMigrationProgress struct {
@@ -3625,7 +3725,7 @@ type GetMigrationProgress struct {
 
 func (x *GetMigrationProgress) Reset() {
 	*x = GetMigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3737,7 @@ func (x *GetMigrationProgress) String() string {
 func (*GetMigrationProgress) ProtoMessage() {}
 
 func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3750,7 @@ func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMigrationProgress.ProtoReflect.Descriptor instead.
 func (*GetMigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetMigrationProgress) GetFirstSlot() uint32 {
@@ -3673,13 +3773,17 @@ type MigrationProgress struct {
 	// list is empty until the shard has entered version 5.
 	UnrestatedDuplicateDigests []byte `protobuf:"bytes,4,opt,name=unrestated_duplicate_digests,json=unrestatedDuplicateDigests,proto3" json:"unrestated_duplicate_digests,omitempty"`
 	HasFifthVersion            bool   `protobuf:"varint,5,opt,name=has_fifth_version,json=hasFifthVersion,proto3" json:"has_fifth_version,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// For ClearUnrestated: the policies of the patients who await the operator, and
+	// whether kept tokens await are_duplicates_moved.
+	UnrestatedPolicyIds []uint32 `protobuf:"varint,6,rep,packed,name=unrestated_policy_ids,json=unrestatedPolicyIds,proto3" json:"unrestated_policy_ids,omitempty"`
+	HasUncheckedMerges  bool     `protobuf:"varint,7,opt,name=has_unchecked_merges,json=hasUncheckedMerges,proto3" json:"has_unchecked_merges,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MigrationProgress) Reset() {
 	*x = MigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3795,7 @@ func (x *MigrationProgress) String() string {
 func (*MigrationProgress) ProtoMessage() {}
 
 func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3808,7 @@ func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationProgress.ProtoReflect.Descriptor instead.
 func (*MigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MigrationProgress) GetRemainingSlotCount() uint32 {
@@ -3742,6 +3846,20 @@ func (x *MigrationProgress) GetHasFifthVersion() bool {
 	return false
 }
 
+func (x *MigrationProgress) GetUnrestatedPolicyIds() []uint32 {
+	if x != nil {
+		return x.UnrestatedPolicyIds
+	}
+	return nil
+}
+
+func (x *MigrationProgress) GetHasUncheckedMerges() bool {
+	if x != nil {
+		return x.HasUncheckedMerges
+	}
+	return false
+}
+
 // TokenPriorSpend is the prior spend that was declared for one token at version 3.
 type TokenPriorSpend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3765,7 +3883,7 @@ type TokenPriorSpend struct {
 
 func (x *TokenPriorSpend) Reset() {
 	*x = TokenPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3895,7 @@ func (x *TokenPriorSpend) String() string {
 func (*TokenPriorSpend) ProtoMessage() {}
 
 func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3908,7 @@ func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPriorSpend.ProtoReflect.Descriptor instead.
 func (*TokenPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TokenPriorSpend) GetValues() []*PriorSpendValue {
@@ -3853,7 +3971,7 @@ type PriorSpendValue struct {
 
 func (x *PriorSpendValue) Reset() {
 	*x = PriorSpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3983,7 @@ func (x *PriorSpendValue) String() string {
 func (*PriorSpendValue) ProtoMessage() {}
 
 func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3996,7 @@ func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendValue.ProtoReflect.Descriptor instead.
 func (*PriorSpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PriorSpendValue) GetHospital() string {
@@ -3935,7 +4053,7 @@ type DeclarePriorSpend struct {
 
 func (x *DeclarePriorSpend) Reset() {
 	*x = DeclarePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4065,7 @@ func (x *DeclarePriorSpend) String() string {
 func (*DeclarePriorSpend) ProtoMessage() {}
 
 func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4078,7 @@ func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePriorSpend.ProtoReflect.Descriptor instead.
 func (*DeclarePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DeclarePriorSpend) GetHospital() string {
@@ -4041,7 +4159,7 @@ type OverlapSearch struct {
 
 func (x *OverlapSearch) Reset() {
 	*x = OverlapSearch{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4171,7 @@ func (x *OverlapSearch) String() string {
 func (*OverlapSearch) ProtoMessage() {}
 
 func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4184,7 @@ func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapSearch.ProtoReflect.Descriptor instead.
 func (*OverlapSearch) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OverlapSearch) GetTokenCount() uint32 {
@@ -4134,7 +4252,7 @@ type PriorSpendDeclaration struct {
 
 func (x *PriorSpendDeclaration) Reset() {
 	*x = PriorSpendDeclaration{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4264,7 @@ func (x *PriorSpendDeclaration) String() string {
 func (*PriorSpendDeclaration) ProtoMessage() {}
 
 func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,7 +4277,7 @@ func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
 func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PriorSpendDeclaration) GetHospital() string {
@@ -4200,7 +4318,7 @@ type GetPatientPolicies struct {
 
 func (x *GetPatientPolicies) Reset() {
 	*x = GetPatientPolicies{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4330,7 @@ func (x *GetPatientPolicies) String() string {
 func (*GetPatientPolicies) ProtoMessage() {}
 
 func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4343,7 @@ func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPatientPolicies.ProtoReflect.Descriptor instead.
 func (*GetPatientPolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetPatientPolicies) GetHospital() string {
@@ -4252,7 +4370,7 @@ type ListHospitalBudgets struct {
 
 func (x *ListHospitalBudgets) Reset() {
 	*x = ListHospitalBudgets{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4382,7 @@ func (x *ListHospitalBudgets) String() string {
 func (*ListHospitalBudgets) ProtoMessage() {}
 
 func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4395,7 @@ func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHospitalBudgets.ProtoReflect.Descriptor instead.
 func (*ListHospitalBudgets) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListHospitalBudgets) GetHospital() string {
@@ -4315,7 +4433,7 @@ type MergeState struct {
 
 func (x *MergeState) Reset() {
 	*x = MergeState{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4445,7 @@ func (x *MergeState) String() string {
 func (*MergeState) ProtoMessage() {}
 
 func (x *MergeState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4458,7 @@ func (x *MergeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
 func (*MergeState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MergeState) GetTokenCount() uint32 {
@@ -4417,7 +4535,7 @@ type UpdateMerge struct {
 
 func (x *UpdateMerge) Reset() {
 	*x = UpdateMerge{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4429,7 +4547,7 @@ func (x *UpdateMerge) String() string {
 func (*UpdateMerge) ProtoMessage() {}
 
 func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4442,7 +4560,7 @@ func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMerge.ProtoReflect.Descriptor instead.
 func (*UpdateMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UpdateMerge) GetTokenDigest() []byte {
@@ -4521,7 +4639,7 @@ type WithdrawPatients struct {
 
 func (x *WithdrawPatients) Reset() {
 	*x = WithdrawPatients{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4651,7 @@ func (x *WithdrawPatients) String() string {
 func (*WithdrawPatients) ProtoMessage() {}
 
 func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4664,7 @@ func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawPatients.ProtoReflect.Descriptor instead.
 func (*WithdrawPatients) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WithdrawPatients) GetHospital() string {
@@ -4574,7 +4692,7 @@ var File_pomona_state_v1_shard_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x1apomona/v1/priorspend.proto\"\xa7\b\n" +
+	"\x1bpomona/state/v1/shard.proto\x12\x0fpomona.state.v1\x1a\x1dpomona/state/v1/restore.proto\x1a\x16pomona/v1/access.proto\x1a\x17pomona/v1/account.proto\x1a\x16pomona/v1/budget.proto\x1a\x15pomona/v1/error.proto\x1a\x1apomona/v1/priorspend.proto\"\xf6\b\n" +
 	"\fShardCommand\x121\n" +
 	"\x06enroll\x18\x01 \x01(\v2\x17.pomona.state.v1.EnrollH\x00R\x06enroll\x12M\n" +
 	"\x10withdraw_consent\x18\x02 \x01(\v2 .pomona.state.v1.WithdrawConsentH\x00R\x0fwithdrawConsent\x124\n" +
@@ -4588,7 +4706,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x13correct_prior_spend\x185 \x01(\v2\".pomona.state.v1.CorrectPriorSpendH\x00R\x11correctPriorSpend\x12T\n" +
 	"\x13migrate_prior_spend\x186 \x01(\v2\".pomona.state.v1.MigratePriorSpendH\x00R\x11migratePriorSpend\x12T\n" +
 	"\x13confirm_prior_spend\x187 \x01(\v2\".pomona.state.v1.ConfirmPriorSpendH\x00R\x11confirmPriorSpend\x12J\n" +
-	"\x0fmove_unrestated\x188 \x01(\v2\x1f.pomona.state.v1.MoveUnrestatedH\x00R\x0emoveUnrestated\x12D\n" +
+	"\x0fmove_unrestated\x188 \x01(\v2\x1f.pomona.state.v1.MoveUnrestatedH\x00R\x0emoveUnrestated\x12M\n" +
+	"\x10clear_unrestated\x189 \x01(\v2 .pomona.state.v1.ClearUnrestatedH\x00R\x0fclearUnrestated\x12D\n" +
 	"\rreserve_batch\x18< \x01(\v2\x1d.pomona.state.v1.ReserveBatchH\x00R\freserveBatchB\v\n" +
 	"\toperation\"\x93\t\n" +
 	"\n" +
@@ -4609,7 +4728,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x18list_prior_spend_reviews\x183 \x01(\v2'.pomona.v1.ListPriorSpendReviewsRequestH\x00R\x15listPriorSpendReviews\x12]\n" +
 	"\x16get_migration_progress\x184 \x01(\v2%.pomona.state.v1.GetMigrationProgressH\x00R\x14getMigrationProgress\x12)\n" +
 	"\x0fcount_withdrawn\x18Z \x01(\fH\x00R\x0ecountWithdrawnB\v\n" +
-	"\toperation\"\xae\f\n" +
+	"\toperation\"\xdd\f\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -4641,7 +4760,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\vprior_spend\x187 \x01(\v2\x1b.pomona.v1.PersonPriorSpendR\n" +
 	"priorSpend\x12X\n" +
 	"\x13prior_spend_reviews\x188 \x01(\v2(.pomona.v1.ListPriorSpendReviewsResponseR\x11priorSpendReviews\x12Q\n" +
-	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\x12'\n" +
+	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\x12-\n" +
+	"\x12restated_positions\x18: \x03(\rR\x11restatedPositions\x12'\n" +
 	"\x0fexhausted_count\x18Z \x01(\x04R\x0eexhaustedCount\x12\x1d\n" +
 	"\n" +
 	"held_count\x18[ \x01(\x04R\theldCount\x12'\n" +
@@ -4859,11 +4979,17 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x11ConfirmPriorSpend\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12/\n" +
-	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"k\n" +
+	"\x06caller\x18\x03 \x01(\v2\x17.pomona.state.v1.CallerR\x06caller\"\xbe\x01\n" +
 	"\x0eMoveUnrestated\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x1c\n" +
-	"\thospitals\x18\x02 \x03(\tR\thospitals\x12\x18\n" +
-	"\aremoves\x18\x03 \x01(\bR\aremoves\"\xf2\x01\n" +
+	"\thospitals\x18\x02 \x03(\tR\thospitals\x12!\n" +
+	"\fat_duplicate\x18\x03 \x01(\bR\vatDuplicate\x12'\n" +
+	"\x0fduplicate_index\x18\x04 \x01(\rR\x0eduplicateIndex\x12\x1f\n" +
+	"\vis_restated\x18\x05 \x01(\bR\n" +
+	"isRestated\"m\n" +
+	"\x0fClearUnrestated\x12(\n" +
+	"\x10later_policy_ids\x18\x01 \x03(\rR\x0elaterPolicyIds\x120\n" +
+	"\x14are_duplicates_moved\x18\x02 \x01(\bR\x12areDuplicatesMoved\"\xf2\x01\n" +
 	"\x11CorrectPriorSpend\x127\n" +
 	"\apatient\x18\x01 \x01(\v2\x1d.pomona.state.v1.ShardPatientR\apatient\x12\x19\n" +
 	"\bentry_id\x18\x02 \x01(\tR\aentryId\x12\x14\n" +
@@ -4875,13 +5001,15 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x11MigratePriorSpend\"5\n" +
 	"\x14GetMigrationProgress\x12\x1d\n" +
 	"\n" +
-	"first_slot\x18\x01 \x01(\rR\tfirstSlot\"\xfb\x01\n" +
+	"first_slot\x18\x01 \x01(\rR\tfirstSlot\"\xe1\x02\n" +
 	"\x11MigrationProgress\x120\n" +
 	"\x14remaining_slot_count\x18\x01 \x01(\rR\x12remainingSlotCount\x12)\n" +
 	"\x10awaiting_digests\x18\x02 \x01(\fR\x0fawaitingDigests\x12\x1b\n" +
 	"\tnext_slot\x18\x03 \x01(\rR\bnextSlot\x12@\n" +
 	"\x1cunrestated_duplicate_digests\x18\x04 \x01(\fR\x1aunrestatedDuplicateDigests\x12*\n" +
-	"\x11has_fifth_version\x18\x05 \x01(\bR\x0fhasFifthVersion\"\x95\x02\n" +
+	"\x11has_fifth_version\x18\x05 \x01(\bR\x0fhasFifthVersion\x122\n" +
+	"\x15unrestated_policy_ids\x18\x06 \x03(\rR\x13unrestatedPolicyIds\x120\n" +
+	"\x14has_unchecked_merges\x18\a \x01(\bR\x12hasUncheckedMerges\"\x95\x02\n" +
 	"\x0fTokenPriorSpend\x128\n" +
 	"\x06values\x18\x01 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x06values\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\rR\x05order\x12-\n" +
@@ -4977,7 +5105,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(SpendOrigin)(0),                         // 0: pomona.state.v1.SpendOrigin
 	(*ShardCommand)(nil),                     // 1: pomona.state.v1.ShardCommand
@@ -5017,38 +5145,39 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ShardPatient)(nil),                     // 35: pomona.state.v1.ShardPatient
 	(*ConfirmPriorSpend)(nil),                // 36: pomona.state.v1.ConfirmPriorSpend
 	(*MoveUnrestated)(nil),                   // 37: pomona.state.v1.MoveUnrestated
-	(*CorrectPriorSpend)(nil),                // 38: pomona.state.v1.CorrectPriorSpend
-	(*MigratePriorSpend)(nil),                // 39: pomona.state.v1.MigratePriorSpend
-	(*GetMigrationProgress)(nil),             // 40: pomona.state.v1.GetMigrationProgress
-	(*MigrationProgress)(nil),                // 41: pomona.state.v1.MigrationProgress
-	(*TokenPriorSpend)(nil),                  // 42: pomona.state.v1.TokenPriorSpend
-	(*PriorSpendValue)(nil),                  // 43: pomona.state.v1.PriorSpendValue
-	(*DeclarePriorSpend)(nil),                // 44: pomona.state.v1.DeclarePriorSpend
-	(*OverlapSearch)(nil),                    // 45: pomona.state.v1.OverlapSearch
-	(*PriorSpendDeclaration)(nil),            // 46: pomona.state.v1.PriorSpendDeclaration
-	(*GetPatientPolicies)(nil),               // 47: pomona.state.v1.GetPatientPolicies
-	(*ListHospitalBudgets)(nil),              // 48: pomona.state.v1.ListHospitalBudgets
-	(*MergeState)(nil),                       // 49: pomona.state.v1.MergeState
-	(*UpdateMerge)(nil),                      // 50: pomona.state.v1.UpdateMerge
-	(*WithdrawPatients)(nil),                 // 51: pomona.state.v1.WithdrawPatients
-	(*RestoreShard)(nil),                     // 52: pomona.state.v1.RestoreShard
-	(*v1.ListBudgetsRequest)(nil),            // 53: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 54: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 55: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.ListPriorSpendReviewsRequest)(nil),  // 56: pomona.v1.ListPriorSpendReviewsRequest
-	(*v1.Error)(nil),                         // 57: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 58: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 59: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 60: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 61: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 62: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 63: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 64: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 65: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.PersonPriorSpend)(nil),              // 66: pomona.v1.PersonPriorSpend
-	(*v1.ListPriorSpendReviewsResponse)(nil), // 67: pomona.v1.ListPriorSpendReviewsResponse
-	(*v1.Policy)(nil),                        // 68: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 69: pomona.v1.Statement
+	(*ClearUnrestated)(nil),                  // 38: pomona.state.v1.ClearUnrestated
+	(*CorrectPriorSpend)(nil),                // 39: pomona.state.v1.CorrectPriorSpend
+	(*MigratePriorSpend)(nil),                // 40: pomona.state.v1.MigratePriorSpend
+	(*GetMigrationProgress)(nil),             // 41: pomona.state.v1.GetMigrationProgress
+	(*MigrationProgress)(nil),                // 42: pomona.state.v1.MigrationProgress
+	(*TokenPriorSpend)(nil),                  // 43: pomona.state.v1.TokenPriorSpend
+	(*PriorSpendValue)(nil),                  // 44: pomona.state.v1.PriorSpendValue
+	(*DeclarePriorSpend)(nil),                // 45: pomona.state.v1.DeclarePriorSpend
+	(*OverlapSearch)(nil),                    // 46: pomona.state.v1.OverlapSearch
+	(*PriorSpendDeclaration)(nil),            // 47: pomona.state.v1.PriorSpendDeclaration
+	(*GetPatientPolicies)(nil),               // 48: pomona.state.v1.GetPatientPolicies
+	(*ListHospitalBudgets)(nil),              // 49: pomona.state.v1.ListHospitalBudgets
+	(*MergeState)(nil),                       // 50: pomona.state.v1.MergeState
+	(*UpdateMerge)(nil),                      // 51: pomona.state.v1.UpdateMerge
+	(*WithdrawPatients)(nil),                 // 52: pomona.state.v1.WithdrawPatients
+	(*RestoreShard)(nil),                     // 53: pomona.state.v1.RestoreShard
+	(*v1.ListBudgetsRequest)(nil),            // 54: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 55: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 56: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.ListPriorSpendReviewsRequest)(nil),  // 57: pomona.v1.ListPriorSpendReviewsRequest
+	(*v1.Error)(nil),                         // 58: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 59: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 60: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 61: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 62: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 63: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 64: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 65: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 66: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.PersonPriorSpend)(nil),              // 67: pomona.v1.PersonPriorSpend
+	(*v1.ListPriorSpendReviewsResponse)(nil), // 68: pomona.v1.ListPriorSpendReviewsResponse
+	(*v1.Policy)(nil),                        // 69: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 70: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	4,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -5056,90 +5185,91 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	10, // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
 	13, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
 	7,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
-	50, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
-	51, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
-	44, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
-	52, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
-	38, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
-	39, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
+	51, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
+	52, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
+	45, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
+	53, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
+	39, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
+	40, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
 	36, // 11: pomona.state.v1.ShardCommand.confirm_prior_spend:type_name -> pomona.state.v1.ConfirmPriorSpend
 	37, // 12: pomona.state.v1.ShardCommand.move_unrestated:type_name -> pomona.state.v1.MoveUnrestated
-	11, // 13: pomona.state.v1.ShardCommand.reserve_batch:type_name -> pomona.state.v1.ReserveBatch
-	16, // 14: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	17, // 15: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	53, // 16: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	47, // 17: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	48, // 18: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	54, // 19: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	21, // 20: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	55, // 21: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
-	8,  // 22: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
-	9,  // 23: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	19, // 24: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	35, // 25: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
-	56, // 26: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
-	40, // 27: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
-	57, // 28: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	58, // 29: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	59, // 30: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	18, // 31: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	60, // 32: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	61, // 33: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	22, // 34: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	62, // 35: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	63, // 36: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	64, // 37: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	65, // 38: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	66, // 39: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
-	67, // 40: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
-	41, // 41: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
-	12, // 42: pomona.state.v1.ShardResult.batch_exceptions:type_name -> pomona.state.v1.BatchException
-	68, // 43: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	6,  // 44: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	6,  // 45: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	6,  // 46: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	35, // 47: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
-	9,  // 48: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	10, // 49: pomona.state.v1.ReserveBatch.terms:type_name -> pomona.state.v1.Reserve
-	57, // 50: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
-	15, // 51: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	68, // 52: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	20, // 53: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	69, // 54: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	27, // 55: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	49, // 56: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	42, // 57: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	32, // 58: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	45, // 59: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	27, // 60: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	9,  // 61: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	68, // 62: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	24, // 63: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	28, // 64: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	32, // 65: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	46, // 66: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	42, // 67: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	45, // 68: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	43, // 69: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
-	49, // 70: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	33, // 71: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
-	0,  // 72: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
-	34, // 73: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
-	6,  // 74: pomona.state.v1.ConfirmPriorSpend.caller:type_name -> pomona.state.v1.Caller
-	35, // 75: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
-	6,  // 76: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
-	43, // 77: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	42, // 78: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	49, // 79: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	6,  // 80: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	45, // 81: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	32, // 82: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
-	6,  // 83: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	38, // 13: pomona.state.v1.ShardCommand.clear_unrestated:type_name -> pomona.state.v1.ClearUnrestated
+	11, // 14: pomona.state.v1.ShardCommand.reserve_batch:type_name -> pomona.state.v1.ReserveBatch
+	16, // 15: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	17, // 16: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	54, // 17: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	48, // 18: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	49, // 19: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	55, // 20: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	21, // 21: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	56, // 22: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	8,  // 23: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
+	9,  // 24: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
+	19, // 25: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	35, // 26: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
+	57, // 27: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
+	41, // 28: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
+	58, // 29: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	59, // 30: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	60, // 31: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	18, // 32: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	61, // 33: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	62, // 34: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	22, // 35: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	63, // 36: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	64, // 37: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	65, // 38: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	66, // 39: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	67, // 40: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
+	68, // 41: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
+	42, // 42: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
+	12, // 43: pomona.state.v1.ShardResult.batch_exceptions:type_name -> pomona.state.v1.BatchException
+	69, // 44: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	6,  // 45: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	6,  // 46: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	6,  // 47: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	35, // 48: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
+	9,  // 49: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	10, // 50: pomona.state.v1.ReserveBatch.terms:type_name -> pomona.state.v1.Reserve
+	58, // 51: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
+	15, // 52: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	69, // 53: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	20, // 54: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	70, // 55: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	27, // 56: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	50, // 57: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	43, // 58: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	32, // 59: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	46, // 60: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	27, // 61: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	9,  // 62: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	69, // 63: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	24, // 64: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	28, // 65: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	32, // 66: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	47, // 67: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	43, // 68: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	46, // 69: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	44, // 70: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	50, // 71: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	33, // 72: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
+	0,  // 73: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
+	34, // 74: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
+	6,  // 75: pomona.state.v1.ConfirmPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	35, // 76: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
+	6,  // 77: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	44, // 78: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	43, // 79: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	50, // 80: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	6,  // 81: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	46, // 82: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	32, // 83: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
+	6,  // 84: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -5162,6 +5292,7 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardCommand_MigratePriorSpend)(nil),
 		(*ShardCommand_ConfirmPriorSpend)(nil),
 		(*ShardCommand_MoveUnrestated)(nil),
+		(*ShardCommand_ClearUnrestated)(nil),
 		(*ShardCommand_ReserveBatch)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[1].OneofWrappers = []any{
@@ -5189,7 +5320,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,7 +45,7 @@ func (shard *Shard) enrollPatients(command *statev1.Enroll) *statev1.ShardResult
 	if command.Hospital != "" {
 		modifyHospital(shard.hospitals, command.Hospital).patients.AddMany(response.PatientIndexes)
 	}
-	shard.recordRestatement(command, response.PatientIndexes)
+	batch.result.RestatedPositions = shard.recordRestatement(command, response.PatientIndexes)
 	if shard.hasThirdVersion() {
 		batch.recordRequest(command.RequestId, len(digests))
 	} else {

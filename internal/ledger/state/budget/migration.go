@@ -99,6 +99,7 @@ func (shard *Shard) listRowsBySlot(table *statestore.Table[string, *hospital], f
 func (shard *Shard) getMigrationProgress(query *statev1.GetMigrationProgress) *statev1.ShardResult {
 	progress := &statev1.MigrationProgress{
 		RemainingSlotCount: shard.countUnmigratedSlots(), UnrestatedDuplicateDigests: shard.listUnrestatedDuplicates(), HasFifthVersion: shard.hasFifthVersion(),
+		UnrestatedPolicyIds: shard.listUnrestatedPolicyIDs(), HasUncheckedMerges: shard.unrestated.Get(uncheckedMergesName) != nil,
 	}
 	var indexes []patient.Index
 	indexes, progress.NextSlot = shard.listPage(shard.awaitingEntries, query.FirstSlot)

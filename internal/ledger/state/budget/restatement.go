@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,16 +24,23 @@ import (
 // ones without a record, which the shard lists once, when it enters version 5. The empty name is the operator.
 //
 //	"w" hospital name   HospitalRecord, with the patients whose enrollment is unrestated. No row is empty.
+//	"x" kept slot:8 hospital name "/" duplicate's index:8   one byte: the duplicates for which a kept token is in a row with mergedSuffix
 //	"#restored"         the patients whom this release's restores of versions 2 and 3 have enrolled, which have no record either
 const (
-	unrestatedPrefix    = 'w'
-	restoredPatientsKey = "#restored"
+	unrestatedPrefix       = 'w'
+	awaitedDuplicatePrefix = 'x'
+	restoredPatientsKey    = "#restored"
 	// mergedSuffix follows the name of a duplicate's hospital in the row of the kept token. No hospital has such a name, so an
 	// import of the kept token, which omits the duplicate's value, does not restate it.
 	mergedSuffix = "/merged"
+	// movedSuffix follows that name in the row of the duplicate, once the kept token awaits it. Such a row denies nobody.
+	movedSuffix = "/moved"
+	// uncheckedMergesName is the row of every kept token, from the entry into version 5 until all shards have moved their duplicates.
+	uncheckedMergesName = "*" + mergedSuffix
 )
 
-// readRestoredPatients lacks those of an earlier release's restore. They look like the operator's of version 1, and are denied.
+// readRestoredPatients lacks those of an earlier release's restore. They look like the operator's of version 1, and only their
+// policy can show that they are not; see [Shard.clearUnrestated].
 func (shard *Shard) readRestoredPatients() *patient.Set {
 	encoded, _ := shard.store.Get([]byte(restoredPatientsKey))
 	return patient.OpenPackedSet(encoded).Unpack()
@@ -77,6 +85,12 @@ func (shard *Shard) findUnrestatedEnrollments() {
 		return true
 	})
 	ofOperator.AndNot(shard.readRestoredPatients())
+	unchecked := modifyHospital(shard.unrestated, uncheckedMergesName).patients
+	for _, index := range roaring.AndNot(shard.itemized, shard.duplicates).ToArray() {
+		if shard.readPriorSpend(index).Merge != nil {
+			unchecked.Add(index)
+		}
+	}
 	shard.indexUnrestated()
 }
 
@@ -94,20 +108,61 @@ func (shard *Shard) loadUnrestated() (err error) {
 func (shard *Shard) indexUnrestated() {
 	var sets []*patient.Set
 	for _, row := range shard.unrestated.SelectAll() {
-		if sets = append(sets, row.patients); row.patients.IsEmpty() {
+		if row.patients.IsEmpty() {
 			shard.unrestated.Delete(row.name)
+		} else if !strings.HasSuffix(row.name, movedSuffix) {
+			sets = append(sets, row.patients)
 		}
 	}
 	shard.withUnrestated = patient.NewSet(roaring.FastOr(sets...).ToArray()...)
 }
 
-// recordRestatement takes the indexes that command has enrolled.
-func (shard *Shard) recordRestatement(command *statev1.Enroll, indexes []patient.Index) {
+// recordRestatement takes the indexes that command has enrolled. It returns the positions of the duplicates that command restates,
+// which stay in their rows until the kept token has their values.
+func (shard *Shard) recordRestatement(command *statev1.Enroll, indexes []patient.Index) (duplicatePositions []uint32) {
 	// A file without the column may be only the hospital's list of patients, and version 1 had no spend IDs.
-	if shard.unrestated.Get(command.Hospital) != nil && len(command.PriorSpendUnits) > 0 && command.SpendId == "" {
-		modifyHospital(shard.unrestated, command.Hospital).patients.AndNot(patient.NewSet(indexes...))
+	if len(command.PriorSpendUnits) == 0 || command.SpendId != "" {
+		return nil
+	}
+	for _, row := range []*hospital{shard.unrestated.Get(command.Hospital), shard.unrestated.Get(command.Hospital + movedSuffix)} {
+		if row == nil {
+			continue
+		}
+		for position, index := range indexes {
+			if shard.duplicates.Contains(index) && row.patients.Contains(index) {
+				duplicatePositions = append(duplicatePositions, uint32(position))
+			}
+		}
+		modifyHospital(shard.unrestated, row.name).patients.AndNot(roaring.AndNot(patient.NewSet(indexes...), shard.duplicates))
 		shard.indexUnrestated()
 	}
+	return duplicatePositions
+}
+
+// clearUnrestated writes no access record, because it admits only patients who had nothing to restate.
+func (shard *Shard) clearUnrestated(command *statev1.ClearUnrestated) *statev1.ShardResult {
+	ofOperator := modifyHospital(shard.unrestated, "").patients
+	ofOperator.AndNot(patient.NewSet(slices.DeleteFunc(ofOperator.ToArray(), func(index patient.Index) bool {
+		return !slices.Contains(command.LaterPolicyIds, uint32(shard.policyIDs[patient.GetSlot(index)]))
+	})...))
+	if command.AreDuplicatesMoved {
+		modifyHospital(shard.unrestated, uncheckedMergesName).patients.Clear()
+	}
+	shard.indexUnrestated()
+	return &statev1.ShardResult{}
+}
+
+// listUnrestatedPolicyIDs returns the distinct policies of the patients who await the operator.
+func (shard *Shard) listUnrestatedPolicyIDs() (policyIDs []uint32) {
+	if row := shard.unrestated.Get(""); row != nil {
+		row.patients.Iterate(func(index patient.Index) bool {
+			if id := uint32(shard.policyIDs[patient.GetSlot(index)]); !slices.Contains(policyIDs, id) {
+				policyIDs = append(policyIDs, id)
+			}
+			return true
+		})
+	}
+	return policyIDs
 }
 
 func (shard *Shard) confirmPriorSpend(command *statev1.ConfirmPriorSpend) *statev1.ShardResult {
@@ -118,7 +173,7 @@ func (shard *Shard) confirmPriorSpend(command *statev1.ConfirmPriorSpend) *state
 		}
 		if len(confirmed) > 0 {
 			record := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CONFIRMATION}
-			record.Hospital = strings.TrimSuffix(row.name, mergedSuffix)
+			record.Hospital, _, _ = strings.Cut(strings.TrimPrefix(row.name, uncheckedMergesName), "/")
 			shard.recordAccess(command.Caller, record, confirmed...)
 			modifyHospital(shard.unrestated, row.name).patients.AndNot(patient.NewSet(confirmed...))
 		}
@@ -141,29 +196,58 @@ func (shard *Shard) omitSharedSpend(hospitalName string, indexes []patient.Index
 	})
 }
 
-// moveUnrestated applies either step of the move from a duplicate to its kept token.
+// moveUnrestated applies either step of the move from a duplicate to its kept token, or of its end.
 func (shard *Shard) moveUnrestated(command *statev1.MoveUnrestated) *statev1.ShardResult {
 	index, rejection := shard.findOnePatient(command.TokenDigest, "")
 	if rejection != nil {
 		return rejection
 	}
-	isDuplicate := shard.duplicates.Contains(index)
-	if isDuplicate != command.Removes {
+	if shard.duplicates.Contains(index) != command.AtDuplicate {
 		return &statev1.ShardResult{KeptDigests: shard.readKeptDigest(index)}
 	}
 	for _, name := range command.Hospitals {
-		if !isDuplicate {
-			name = strings.TrimSuffix(name, mergedSuffix) + mergedSuffix
+		switch name = strings.TrimSuffix(name, movedSuffix); {
+		case command.AtDuplicate:
+			wasUnmoved := modifyHospital(shard.unrestated, name).patients.CheckedRemove(index)
+			if !strings.HasSuffix(name, mergedSuffix) && (wasUnmoved || command.IsRestated) {
+				setMember(modifyHospital(shard.unrestated, name+movedSuffix).patients, index, !command.IsRestated)
+			}
+		case !strings.HasSuffix(name, mergedSuffix):
+			// A former kept token's own duplicates are moved again by the merge that has made it a duplicate.
+			shard.setAwaitedDuplicate(index, name, command.DuplicateIndex, !command.IsRestated)
 		}
-		setMember(modifyHospital(shard.unrestated, name).patients, index, !isDuplicate)
 	}
 	shard.indexUnrestated()
 	return &statev1.ShardResult{}
 }
 
+// setAwaitedDuplicate keeps the token at keptIndex in the row of hospitalName while that has yet to restate any of its duplicates.
+func (shard *Shard) setAwaitedDuplicate(keptIndex patient.Index, hospitalName string, duplicateIndex patient.Index, isAwaited bool) {
+	prefix := statestore.AppendIntegerKey([]byte{awaitedDuplicatePrefix}, uint64(patient.GetSlot(keptIndex)))
+	prefix = slices.Clip(append(prefix, hospitalName+"/"...))
+	key, awaiting := statestore.AppendIntegerKey(prefix, uint64(duplicateIndex)), modifyHospital(shard.unrestated, hospitalName+mergedSuffix).patients
+	var otherKeys [][]byte
+	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(otherKey, _ []byte) bool {
+		if !bytes.Equal(otherKey, key) {
+			otherKeys = append(otherKeys, bytes.Clone(otherKey))
+		}
+		return true
+	})
+	// A confirmation empties the row, and leaves its keys.
+	for ; len(otherKeys) > 0 && !awaiting.Contains(keptIndex); otherKeys = otherKeys[1:] {
+		shard.store.Delete(otherKeys[0])
+	}
+	if isAwaited {
+		shard.store.Set(key, []byte{1})
+	} else {
+		shard.store.Delete(key)
+	}
+	setMember(awaiting, keptIndex, isAwaited || len(otherKeys) > 0)
+}
+
 // listUnrestatedHospitals returns sorted names.
 func (shard *Shard) listUnrestatedHospitals(index patient.Index) []string {
-	if !shard.withUnrestated.Contains(index) {
+	if !shard.withUnrestated.Contains(index) && !shard.duplicates.Contains(index) {
 		return nil
 	}
 	return listHospitalNames(shard.unrestated, index)

@@ -137,7 +137,7 @@ func TestConfirmationOfAHospitalOmitsAValueThatAnotherMayReplace(t *testing.T) {
 	}
 }
 
-func TestPatientOfAnEarlierReleasesRestoreAwaitsNoRestatement(t *testing.T) {
+func TestRestoredPatientUnderAFirstVersionPolicyAwaitsNoRestatement(t *testing.T) {
 	shard := newTestShard(t, 0)
 	testutil.RequireNoError(t, shard.CoverGap(Gap{
 		FirstPolicy: &pomonav1.Policy{}, Record: &statev1.GapRecord{}, EndSlot: 1,

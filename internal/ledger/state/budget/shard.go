@@ -158,6 +158,8 @@ func (shard *Shard) executeCommand(command *statev1.ShardCommand) *statev1.Shard
 		return shard.confirmPriorSpend(operation.ConfirmPriorSpend)
 	case *statev1.ShardCommand_MoveUnrestated:
 		return shard.moveUnrestated(operation.MoveUnrestated)
+	case *statev1.ShardCommand_ClearUnrestated:
+		return shard.clearUnrestated(operation.ClearUnrestated)
 	case *statev1.ShardCommand_MigratePriorSpend:
 		return shard.migratePriorSpend()
 	case *statev1.ShardCommand_RestoreShard:

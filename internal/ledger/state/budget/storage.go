@@ -31,7 +31,7 @@ import (
 //	"s" study name       ChargingStudyRecord
 //	"r", "t"             recent charges and totals by study; see statement.go
 //	"u", "v"             the charge log (cluster version 2); see chargelog.go
-//	"w" hospital name    HospitalRecord (cluster version 5); see restatement.go
+//	"w", "x"             unrestated enrollments (cluster version 5); see restatement.go
 //	"a"                  the access log; see access.go
 const (
 	formatVersion = 1

@@ -226,6 +226,27 @@ func TestValueRestatedForTheKeptTokenIsListedAndCorrected(t *testing.T) {
 	ledger.expectCommitted(0, 7)
 }
 
+func TestRetryOfACorrectionHasNoEffectAfterMerges(t *testing.T) {
+	// A correction to a higher value leaves an entry that would fit the column.
+	for _, units := range []uint64{10, 40} {
+		for kept := 2; kept < 6; kept++ {
+			ledger := newEnrolledLedger(t, clusterversion.Current, 6)
+			ledger.mustImport("north", 0, 30)
+			correction := &statev1.CorrectPriorSpend{
+				Patient: &statev1.ShardPatient{TokenDigest: makeTokenDigest(0)}, EntryId: ledger.getPriorSpend(0).Entries[0].Id, Units: units, RequestId: 7,
+			}
+			testutil.Must(ledger.CorrectPriorSpend(t.Context(), correction))
+			ledger.mustImport("north", 0, 90)
+			for _, merge := range []Merge{ledger.makeMerge(1, 0), ledger.makeMerge(kept, 1)} {
+				testutil.Must(ledger.finishMerge(merge))
+				ledger.restartShards()
+				testutil.Must(ledger.CorrectPriorSpend(t.Context(), correction))
+				ledger.expectCommitted(0, 90)
+			}
+		}
+	}
+}
+
 func TestCorrectionWaitsForAPendingMerge(t *testing.T) {
 	ledger := newEnrolledLedger(t, clusterversion.Current, 2)
 	ledger.mustImport("north", 0, 4)

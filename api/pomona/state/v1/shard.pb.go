@@ -3114,7 +3114,9 @@ type SpendEntrySet struct {
 	Order uint32 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
 	// The set has the entries of this many tokens, which are consecutive in the
 	// catalog's PersonRecord and start with this one. At least 1.
-	TokenCount    uint32 `protobuf:"varint,3,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	TokenCount uint32 `protobuf:"varint,3,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	// From version 5: the sorted request IDs of the corrections of these entries.
+	CorrectionIds []uint64 `protobuf:"fixed64,4,rep,packed,name=correction_ids,json=correctionIds,proto3" json:"correction_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3168,6 +3170,13 @@ func (x *SpendEntrySet) GetTokenCount() uint32 {
 		return x.TokenCount
 	}
 	return 0
+}
+
+func (x *SpendEntrySet) GetCorrectionIds() []uint64 {
+	if x != nil {
+		return x.CorrectionIds
+	}
+	return nil
 }
 
 // SpendEntry is one spend outside the ledger. See pomona.v1.PriorSpendEntry.
@@ -4951,12 +4960,13 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0eoverlap_search\x18\x04 \x01(\v2\x1e.pomona.state.v1.OverlapSearchR\roverlapSearch\x125\n" +
 	"\x17has_merge_access_record\x18\x05 \x01(\bR\x14hasMergeAccessRecord\x12N\n" +
 	"\x12values_after_merge\x18\x06 \x03(\v2 .pomona.state.v1.PriorSpendValueR\x10valuesAfterMerge\x121\n" +
-	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"}\n" +
+	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\"\xa4\x01\n" +
 	"\rSpendEntrySet\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.pomona.state.v1.SpendEntryR\aentries\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\rR\x05order\x12\x1f\n" +
 	"\vtoken_count\x18\x03 \x01(\rR\n" +
-	"tokenCount\"\xc4\x02\n" +
+	"tokenCount\x12%\n" +
+	"\x0ecorrection_ids\x18\x04 \x03(\x06R\rcorrectionIds\"\xc4\x02\n" +
 	"\n" +
 	"SpendEntry\x124\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x1c.pomona.state.v1.SpendOriginR\x06origin\x12\x1a\n" +

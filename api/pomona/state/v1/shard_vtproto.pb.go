@@ -3601,6 +3601,15 @@ func (m *SpendEntrySet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CorrectionIds) > 0 {
+		for iNdEx := len(m.CorrectionIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CorrectionIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CorrectionIds)*8))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.TokenCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenCount))
 		i--
@@ -6602,6 +6611,9 @@ func (m *SpendEntrySet) SizeVT() (n int) {
 	}
 	if m.TokenCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenCount))
+	}
+	if len(m.CorrectionIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CorrectionIds)*8)) + len(m.CorrectionIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15505,6 +15517,58 @@ func (m *SpendEntrySet) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CorrectionIds = append(m.CorrectionIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CorrectionIds) == 0 {
+					m.CorrectionIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CorrectionIds = append(m.CorrectionIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectionIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

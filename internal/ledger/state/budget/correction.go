@@ -16,7 +16,9 @@ import (
 // This file lets the operator read and correct a person's entries, which are at the kept token. Because a correction can
 // lower any entry, every other command may choose the higher total when it is in doubt.
 //
-//	"#correction" request ID:8   one byte, for each correction that has been applied
+//	"#correction" request ID:8   one byte, for each correction that was applied below version 5
+//
+// From version 5 the ID is in the person's entries, so that a merge takes it to the kept token's shard.
 const (
 	correctionPrefix = "#correction"
 	// withheldEntryID names MergeState.WithheldUnits, which is listed and corrected like an entry.
@@ -80,11 +82,11 @@ func (shard *Shard) correctPriorSpend(command *statev1.CorrectPriorSpend) *state
 		return answer
 	}
 	requestKey := statestore.AppendIntegerKey([]byte(correctionPrefix), command.RequestId)
-	if _, isRetry := shard.store.Get(requestKey); isRetry {
-		return &statev1.ShardResult{PriorSpend: shard.describePriorSpend(index)}
-	}
 	record, policy := shard.readPriorSpend(index), shard.policies[shard.policyIDs[patient.GetSlot(index)]]
 	set := record.SpendEntries
+	if _, isRetry := shard.store.Get(requestKey); isRetry || slices.Contains(set.CorrectionIds, command.RequestId) {
+		return &statev1.ShardResult{PriorSpend: shard.describePriorSpend(index)}
+	}
 	position := slices.IndexFunc(set.Entries, func(entry *statev1.SpendEntry) bool { return formatEntryID(entry) == command.EntryId })
 	correction := &pomonav1.PriorSpendCorrection{EntryId: command.EntryId, Units: command.Units}
 	switch {
@@ -102,10 +104,12 @@ func (shard *Shard) correctPriorSpend(command *statev1.CorrectPriorSpend) *state
 		// The error omits entry_id, which may be a misplaced token.
 		return reject(apierror.NotFound, "entry_id names none of the %d entries of patient index %d", len(set.Entries), index)
 	}
-	shard.writePriorSpend(index, record)
-	if command.RequestId != 0 {
+	if command.RequestId != 0 && shard.hasFifthVersion() {
+		set.CorrectionIds = sortDistinct(append(set.CorrectionIds, command.RequestId))
+	} else if command.RequestId != 0 {
 		shard.store.Set(requestKey, []byte{1})
 	}
+	shard.writePriorSpend(index, record)
 	access := &pomonav1.AccessRecord{Kind: pomonav1.AccessKind_ACCESS_KIND_PRIOR_SPEND_CORRECTION, Correction: correction}
 	shard.recordAccess(command.Caller, access, append(command.NamedIndexes, index)...)
 	return &statev1.ShardResult{PriorSpend: shard.describePriorSpend(index)}

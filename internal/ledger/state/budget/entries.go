@@ -131,6 +131,7 @@ func absorbEntries(set *statev1.SpendEntrySet, duplicates []*statev1.SpendEntryS
 		for _, entry := range duplicate.Entries {
 			addEntry(set, entry)
 		}
+		set.CorrectionIds = sortDistinct(append(set.CorrectionIds, duplicate.CorrectionIds...))
 		set.TokenCount += max(1, duplicate.TokenCount)
 	}
 	deleteMatchedValues(set)

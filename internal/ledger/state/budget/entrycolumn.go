@@ -192,12 +192,13 @@ func (shard *Shard) writeColumnEntries(index patient.Index, record *statev1.Prio
 			entry.Origin != originSpendID && entry.PatientIndex != index
 	}
 	var numbers []uint16
-	if record.Merge == nil && len(entries) > 0 && !isUnbounded && !slices.ContainsFunc(entries, needsRecord) &&
+	hasOnlyEntries := record.Merge == nil && len(record.SpendEntries.CorrectionIds) == 0
+	if hasOnlyEntries && len(entries) > 0 && !isUnbounded && !slices.ContainsFunc(entries, needsRecord) &&
 		totalUnits <= shard.priorSpendUnits[slot]+*shard.getMutableBalance(slot) {
 		numbers = shard.internTemplates(entries)
 	}
 	shard.entryColumn.setNumbers(slot, numbers)
-	return len(numbers) > 0 || record.Merge == nil && len(entries) == 0
+	return len(numbers) > 0 || hasOnlyEntries && len(entries) == 0
 }
 
 // internTemplates returns the template numbers that describe entries, or nil if too few are free.

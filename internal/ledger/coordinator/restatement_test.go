@@ -108,7 +108,10 @@ func TestKeptTokenIsDeniedFromTheEntryIntoTheVersion(t *testing.T) {
 	for callCount := range 40 {
 		ledger := newLedgerWithDuplicates(t, true)
 		ledger.expectUnrestated(true, 0)
-		ledger.interruptCalls(callCount, func() { _ = ledger.moveDuplicates() || ledger.moveDuplicates() })
+		ledger.interruptCalls(callCount, func() {
+			ledger.moveDuplicates()
+			ledger.moveDuplicates()
+		})
 		ledger.expectUnrestated(true, 0)
 	}
 }

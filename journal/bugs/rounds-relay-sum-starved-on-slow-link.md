@@ -11,8 +11,5 @@ Found by a model tester.
   route than the relay's never fell back.
 - **Cost:** If a slow relay becomes too slow, its clients can miss two attempts before they fall back early. If uploads are much slower than
   downloads, the first attempt's sums can be starved.
-- **Still open:** A vector with under twice a sum's duration left can find a sum in transit, and then has no time for its own. The relay cannot
-  tell a late client from a dropout. To include every vector that could arrive, it would have to hold the sum until exactly one duration is left,
-  and any slowdown would then drop all of the hospital's clients instead of one. Restarting a sum has the same risk, and a concurrent one halves
-  the rate of both. The late client's patients are not charged. `TestLateVectorJoinsTheLastSumOnASlowLink` is expected to fail.
+- **Later:** A vector with under twice a sum's duration left could find a sum in transit. [The last sum now waits longer](relay-last-sum-omits-late-client.md).
 - **Test:** `TestSumsOnASlowLinkArriveBeforeTheFallback`, `TestTimeAfterTheDeadlineIsNotForwardingTime` and `TestClientsFallBackEarlyOnceSumsFail`.

@@ -31,7 +31,8 @@ type attempt struct {
 	// joiningCount counts the calls of Join in progress.
 	joiningCount  int
 	membersByName map[string]*member
-	// The first admission sets uploads, uploadDeadline and uploadWindow, and the first vector flushTime, forwardTime and flushTimer.
+	// The first admission sets uploads, uploadDeadline and uploadWindow, and the first vector margin, flushTime, forwardTime and flushTimer.
+	margin                    *marginEstimator
 	uploads                   *roundwire.UploadTracker
 	uploadDeadline, flushTime time.Time
 	uploadWindow, forwardTime time.Duration
@@ -49,6 +50,7 @@ func newAttempt(
 	return &attempt{
 		model:                   model,
 		study:                   study,
+		margin:                  &study.margin,
 		holder:                  holder,
 		id:                      announcement.GetAttempt(),
 		announcement:            announcement,

@@ -27,7 +27,8 @@ type study struct {
 	relay   *relay
 	name    string
 	lookups flight.Flight[*leaseHolder]
-	margin  marginEstimator
+	// shortSumMargin is for sums of under half of the model's size, as an evaluation's are, and margin for all others.
+	margin, shortSumMargin marginEstimator
 
 	mutex  sync.Mutex // guards the fields below
 	holder *leaseHolder

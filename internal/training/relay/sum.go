@@ -160,13 +160,18 @@ func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time
 }
 
 // scheduleFlush runs at the first vector, when the model's download has ended. It requires mutex.
-func (attempt *attempt) scheduleFlush() {
-	attempt.study.margin.checkFallback(attempt.announcement.GetLastCommit())
-	attempt.forwardTime = attempt.study.margin.getForwardTime()
-	if attempt.forwardTime == 0 || attempt.study.margin.getMinForwardTime() >= time.Until(attempt.uploadDeadline) {
-		attempt.study.margin.startFallback(attempt.id)
+func (attempt *attempt) scheduleFlush(wholeBytes int) {
+	study := attempt.study
+	study.margin.checkFallback(attempt.announcement.GetLastCommit())
+	study.shortSumMargin.checkFallback(attempt.announcement.GetLastCommit())
+	if int64(wholeBytes) < attempt.model.getSizeBytes()/2 {
+		attempt.margin = &study.shortSumMargin
 	}
-	attempt.flushTime = attempt.uploadDeadline.Add(-attempt.study.margin.computeMargin(attempt.uploadWindow))
+	attempt.forwardTime = attempt.margin.getForwardTime()
+	if attempt.forwardTime == 0 || attempt.margin.getMinForwardTime() >= time.Until(attempt.uploadDeadline) {
+		attempt.margin.startFallback(attempt.id)
+	}
+	attempt.flushTime = attempt.uploadDeadline.Add(-attempt.margin.computeMargin(attempt.uploadWindow))
 	attempt.flushTimer = time.AfterFunc(time.Until(attempt.flushTime), func() {
 		attempt.mutex.Lock()
 		defer attempt.mutex.Unlock()
@@ -235,7 +240,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector se
 				return nil, err
 			}
 			if attempt.flushTimer == nil {
-				attempt.scheduleFlush()
+				attempt.scheduleFlush(wholeBytes)
 			}
 			vector.Bytes = kernel.AppendVector(nil, vector.Bytes)
 			open = &sum{id: rand.Uint64(), openTime: now, vector: vector, wholeBytes: wholeBytes, done: make(chan struct{})}
@@ -257,7 +262,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector se
 		open.lastVectorTime = now
 		member.sum = open
 		attempt.uploads.RemoveClient(member.clientIndex)
-		attempt.study.margin.recordVector(attempt.id, member.clientIndex)
+		attempt.margin.recordVector(attempt.id, member.clientIndex)
 		attempt.forwardIfDue()
 	}
 	return &pomonav1.UploadResponse{
@@ -270,7 +275,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector se
 // would starve it, and none would arrive. It requires mutex.
 func (attempt *attempt) computeFallbackTime() time.Time {
 	timeLeft := min(attempt.uploadDeadline.Sub(attempt.flushTime), time.Until(attempt.uploadDeadline))
-	if attempt.study.margin.getMinForwardTime() >= time.Until(attempt.uploadDeadline) {
+	if attempt.margin.getMinForwardTime() >= time.Until(attempt.uploadDeadline) {
 		return attempt.uploadDeadline.Add(-timeLeft / 2)
 	}
 	return attempt.uploadDeadline.Add(-max(0, min(timeLeft/2, timeLeft-marginFactor*attempt.forwardTime)))
@@ -293,13 +298,13 @@ func (attempt *attempt) forwardIfDue() {
 	}
 	expectedCount, overdueCount := attempt.uploads.CountClients()
 	// An overdue client may still upload, so this sum must have arrived by flushTime, when that client's would leave.
-	hasTimeForTwoSums := time.Until(attempt.flushTime) >= attempt.study.margin.getMaxForwardTime()
+	hasTimeForTwoSums := time.Until(attempt.flushTime) >= attempt.margin.getMaxForwardTime()
 	isComplete := expectedCount == 0 && attempt.joiningCount == 0 && (overdueCount == 0 || hasTimeForTwoSums)
 	if !isComplete && !attempt.isSuperseded && open.shareBytes < flushShareBytes {
 		if time.Now().Before(attempt.flushTime) {
 			return
 		}
-		if delay := attempt.computeForwardDelay(open); delay > 0 {
+		if delay := attempt.computeForwardDelay(open, expectedCount > 0); delay > 0 {
 			attempt.flushTimer.Reset(delay)
 			return
 		}
@@ -309,18 +314,22 @@ func (attempt *attempt) forwardIfDue() {
 }
 
 // computeForwardDelay returns how long an incomplete sum still takes vectors after flushTime. If no later sum could arrive by
-// the deadline, it uses half of its slack for that, and all but a quarter of forwardTime while vectors keep arriving. It
-// requires mutex.
-func (attempt *attempt) computeForwardDelay(open *sum) time.Duration {
+// the deadline, it keeps half of its slack against a slower link. It keeps at most two fifths of forwardTime if a client is not
+// yet overdue, and a quarter while vectors keep arriving. It requires mutex.
+func (attempt *attempt) computeForwardDelay(open *sum, isClientExpected bool) time.Duration {
 	if time.Until(attempt.uploadDeadline) >= attempt.forwardTime*5/2 {
 		return 0
 	}
 	slack := min(attempt.uploadDeadline.Sub(open.openTime), attempt.uploadDeadline.Sub(attempt.flushTime)) - attempt.forwardTime
+	keptSlack := max(0, slack/2)
+	if isClientExpected {
+		keptSlack = min(keptSlack, attempt.forwardTime*2/5)
+	}
 	slackLeft := time.Until(attempt.uploadDeadline) - attempt.forwardTime
 	arrivalDelay := min(time.Until(open.lastVectorTime.Add(attempt.forwardTime/2)), slackLeft-attempt.forwardTime/4)
 	// forwardTime may be too high, so a sum without slack still waits briefly for clients that finish together.
 	minOpenDuration := min(attempt.forwardTime, attempt.uploadDeadline.Sub(open.openTime)) / 16
-	return max(slackLeft-max(0, slack/2), arrivalDelay, minOpenDuration-time.Since(open.openTime))
+	return max(slackLeft-keptSlack, arrivalDelay, minOpenDuration-time.Since(open.openTime))
 }
 
 // forwardSum uploads a closed sum. A retry is safe, because the aggregator discards a sum that
@@ -339,10 +348,10 @@ func (attempt *attempt) forwardSum(closed *sum, uploadDeadline time.Time) {
 	})
 	duration := time.Since(startTime)
 	// Time after the deadline may be spent behind the clients' direct uploads.
-	attempt.study.margin.addSample(min(duration, uploadDeadline.Sub(startTime)))
+	attempt.margin.addSample(min(duration, uploadDeadline.Sub(startTime)))
 	// A sum without an estimate refutes none. Its failure may come after the next attempt's checkFallback.
 	if response.GetAdded() || attempt.forwardTime > 0 {
-		attempt.study.margin.recordResult(response.GetAdded(), duration, uploadDeadline.Sub(startTime))
+		attempt.margin.recordResult(response.GetAdded(), duration, uploadDeadline.Sub(startTime))
 	}
 	attributes := []any{
 		"study",

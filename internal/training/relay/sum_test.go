@@ -256,35 +256,45 @@ func TestTimeAfterTheDeadlineIsNotForwardingTime(t *testing.T) {
 	})
 }
 
-// This test shows an open bug, and is expected to fail: the relay cannot tell a late client from a dropout, so it starts a sum
-// after which the link has no time for another.
+// The first vector arrives with too little time left for two sums.
 func TestLateVectorJoinsTheLastSumOnASlowLink(t *testing.T) {
 	const linkTime, uploadWindow = 2500 * time.Millisecond, 17 * time.Second
-	measureTimeLeft := func(secondUploadTimeLeft time.Duration) (timeLeft time.Duration) {
+	for name, testCase := range map[string]struct {
+		// secondTimeLeft is zero if the second client never uploads.
+		secondTimeLeft, expectedTimeLeft time.Duration
+		isOverdue                        bool
+	}{
+		"vector with 5 s left":   {5 * time.Second, 2500 * time.Millisecond, false},
+		"vector with 4 s left":   {4 * time.Second, 1500 * time.Millisecond, false},
+		"vector with 3.6 s left": {3600 * time.Millisecond, 1100 * time.Millisecond, false},
+		"undeclared dropout":     {0, time.Second, false},
+		"overdue client":         {0, 1750 * time.Millisecond, true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			study := &study{relay: &relay{
 				lifetime: t.Context(), vectors: &http.Client{Transport: delayedTransport(linkTime)}, sumMemory: semaphore.NewWeighted(100),
 			}}
 			study.margin.addSample(linkTime)
 			study.margin.recordResult(true, linkTime, uploadWindow)
-			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+			holder := &leaseHolder{address: "aggregator.invalid:1", joins: pomonav1connect.UnimplementedJoinBatchServiceHandler{}}
+			current := newAttempt(study, holder, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
 			current.admitClients(2, uploadWindow)
+			if testCase.isOverdue {
+				current.uploads.SetDueTime(1, current.uploadDeadline.Add(-5*time.Second))
+			}
 			var sender *member
-			for index, uploadTimeLeft := range []time.Duration{6 * time.Second, secondUploadTimeLeft} {
+			for index, uploadTimeLeft := range slices.DeleteFunc([]time.Duration{6 * time.Second, testCase.secondTimeLeft},
+				func(timeLeft time.Duration) bool { return timeLeft == 0 }) {
 				time.Sleep(time.Until(current.uploadDeadline) - uploadTimeLeft)
 				sender = &member{clientIndex: uint32(index)}
 				testutil.Must(current.addVector(sender, nil, secagg.PackVector([]uint32{1}, secagg.WholeBitWidth)))
 			}
 			<-sender.sum.done
-			timeLeft = time.Until(current.uploadDeadline)
+			if timeLeft := time.Until(current.uploadDeadline); timeLeft != testCase.expectedTimeLeft {
+				t.Errorf("%s: the last sum arrives with %v left, expected %v", name, timeLeft, testCase.expectedTimeLeft)
+			}
 		})
-		return timeLeft
 	}
-	if timeLeft := measureTimeLeft(5 * time.Second); timeLeft < 0 {
-		t.Fatalf("a vector with 5s left arrives %s after the deadline, expected it in the first sum", -timeLeft)
-	}
-	timeLeft := measureTimeLeft(4 * time.Second)
-	testutil.ExpectFailure(t, timeLeft < 0, "a vector with 4s left arrives %s after the deadline, although linkTime is %s", -timeLeft, linkTime)
 }
 
 // acceptingTransport accepts each sum after a delay.
@@ -295,21 +305,22 @@ func (delay acceptingTransport) RoundTrip(request *http.Request) (*http.Response
 	return fileTransport(testutil.Must(proto.Marshal(&pomonav1.UploadResponse{Added: true}))).RoundTrip(request)
 }
 
-// This test shows an open bug, and is expected to fail: the estimate ignores a sum's size, and an evaluation's sum is short.
 func TestEvaluationLeavesTheForwardTimeOfTrainingRounds(t *testing.T) {
-	const timePerWord, trainingWordCount = time.Millisecond, 1400
-	var forwardTime time.Duration
+	const timePerWord, trainingWordCount, evaluationWordCount = time.Millisecond, 1400, 10
 	synctest.Test(t, func(t *testing.T) {
 		study := &study{relay: &relay{lifetime: t.Context(), sumMemory: semaphore.NewWeighted(1 << 20)}}
-		for _, wordCount := range []int{trainingWordCount, 10, trainingWordCount} {
-			study.relay.vectors = &http.Client{Transport: acceptingTransport(time.Duration(wordCount) * timePerWord)}
-			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, &cachedModel{})
+		model := &cachedModel{version: &pomonav1.ModelVersion{SizeBytes: trainingWordCount*roundwire.WordSize + 100}}
+		for index, wordCount := range []int{trainingWordCount, evaluationWordCount, trainingWordCount, evaluationWordCount} {
+			linkTime := time.Duration(wordCount) * timePerWord
+			study.relay.vectors = &http.Client{Transport: acceptingTransport(linkTime)}
+			current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, model)
 			current.admitClients(1, time.Minute)
 			sender := &member{}
 			testutil.Must(current.addVector(sender, nil, secagg.PackVector(make([]uint32, wordCount), secagg.WholeBitWidth)))
 			<-sender.sum.done
-			forwardTime = current.forwardTime
+			if index >= 2 && current.forwardTime != linkTime {
+				t.Errorf("round %d plans with %v, expected %v", index+1, current.forwardTime, linkTime)
+			}
 		}
 	})
-	testutil.ExpectFailure(t, forwardTime < trainingWordCount*timePerWord, "the round after an evaluation plans with %v", forwardTime)
 }

@@ -6,5 +6,6 @@
 - **Fix:** So do attempts that the ledger has not answered, if they span 10 s without a release. The aggregator then takes no study for balance for 10 minutes.
   A failure counts only while the lease is confirmed, so an outage of the group moves nothing.
 - **Rejected:** Moving the study after one failure, which an election can cause.
-- **Cost:** If the ledger's own link is too slow for a study's sum, the study moves after every second attempt.
-- **Test:** `TestAggregatorWhoseCommitsTimeOutGivesItsStudyUp`.
+- **Cost:** If the ledger's own link is too slow for a study's sum, the study moves in vain. At first it did so after every second attempt, and each move renewed the deferral.
+  The 10 s now double with each stall in one round, and only the first defers moves.
+- **Tests:** `TestAggregatorWhoseCommitsTimeOutGivesItsStudyUp` and `TestRoundThatNoAggregatorCommitsMovesLessOften`.

@@ -15,11 +15,15 @@ const (
 	// each time that the study returns with the same charged round, which has then failed at the other aggregators too.
 	trusteeStallTimeout = 10 * time.Second
 	// ledgerStallTimeout is how long a study's reservations or commits may keep failing while the lease is renewed, as they do
-	// on a link that carries only small calls.
+	// on a link that carries only small calls. It doubles, up to maxStallTimeout, each time that a study stalls in the same
+	// round, because the fault may be the ledger's.
 	ledgerStallTimeout = 10 * time.Second
 	// clientStallTimeout exceeds the interval of a waiting client's calls. It doubles, up to maxStallTimeout, each time
 	// that a study stalls in the same round, because a study whose trainers have stopped looks the same.
 	clientStallTimeout = roundwire.AwaitTimeout + 10*time.Second
+	// dueAttemptTimeout replaces it, once in each round, while an attempt could open and no client waits for one. It does not
+	// apply in the first round, whose trainers may not have started.
+	dueAttemptTimeout = 2 * leaseDuration
 	// maxStallTimeout is also how long after a stall the groups move no study here for balance.
 	maxStallTimeout = 10 * time.Minute
 )
@@ -48,8 +52,10 @@ type studyStall struct {
 	// clientStallRound is the round of the latest report for a lack of clients, or 0.
 	clientStallRound uint64
 	// idleStart is when the study was last assigned, called by a client, busy or reported.
-	idleStart                     time.Time
-	clientTimeout, trusteeTimeout time.Duration
+	idleStart time.Time
+	// dueTime is when an attempt may open, while the runner waits for a client. Otherwise it is zero.
+	dueTime, renewalTime                         time.Time
+	clientTimeout, trusteeTimeout, ledgerTimeout time.Duration
 	// The spans are of the failures since the last report.
 	trusteeFailures, ledgerFailures, clientFailures failureSpan
 }
@@ -76,6 +82,28 @@ func (detector *stallDetector) updateStall(study string, update func(*studyStall
 func (detector *stallDetector) recordClientCall(study string, now time.Time) {
 	detector.hasClientCalled.Store(true)
 	detector.updateStall(study, func(stall *studyStall) { stall.idleStart = now })
+}
+
+// setDueTime can precede the study's first renewal after a release.
+func (detector *stallDetector) setDueTime(study string, dueTime time.Time) {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	detector.getStallLocked(study).dueTime = dueTime
+}
+
+func (detector *stallDetector) getStallLocked(study string) *studyStall {
+	detector.createMapsLocked()
+	if detector.stallsByStudy[study] == nil {
+		detector.stallsByStudy[study] = &studyStall{}
+	}
+	return detector.stallsByStudy[study]
+}
+
+func (detector *stallDetector) createMapsLocked() {
+	if detector.stallsByStudy == nil {
+		detector.stallsByStudy, detector.deferralTimesByStudy = map[string]*studyStall{}, map[string]time.Time{}
+		detector.unexplainedStalls = map[string]struct{}{}
+	}
 }
 
 // recordClientFailure records an attempt that too few clients joined or finished.
@@ -123,16 +151,9 @@ func (detector *stallDetector) awaitsClient() bool {
 func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now time.Time) (names []string) {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
-	if detector.stallsByStudy == nil {
-		detector.stallsByStudy, detector.deferralTimesByStudy = map[string]*studyStall{}, map[string]time.Time{}
-		detector.unexplainedStalls = map[string]struct{}{}
-	}
+	detector.createMapsLocked()
 	for _, study := range studies {
-		stall := detector.stallsByStudy[study.GetName()]
-		if stall == nil {
-			stall = &studyStall{}
-			detector.stallsByStudy[study.GetName()] = stall
-		}
+		stall := detector.getStallLocked(study.GetName())
 		if study.GetCurrentRound() == stall.clientStallRound {
 			// No other aggregator has advanced it either.
 			delete(detector.unexplainedStalls, study.GetName())
@@ -141,14 +162,17 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 			detector.unexplainedDeferralTime = now
 		}
 		stall.applyRenewal(study, now)
-		lacksClients := max(now.Sub(stall.idleStart), stall.clientFailures.getDuration()) >= stall.clientTimeout
+		lacksClients := max(now.Sub(stall.idleStart), stall.clientFailures.getDuration()) >= stall.clientTimeout || stall.isAttemptOverdue(now)
 		lacksTrustees := stall.trusteeFailures.getDuration() >= stall.trusteeTimeout
 		if lacksTrustees && stall.trusteeTimeout == trusteeStallTimeout {
 			detector.deferralTimesByStudy[allStudies] = now
 		}
-		lacksLedger := stall.ledgerFailures.getDuration() >= ledgerStallTimeout
+		lacksLedger := stall.ledgerFailures.getDuration() >= stall.ledgerTimeout
 		if lacksLedger {
-			detector.deferralTimesByStudy[study.GetName()] = now
+			if stall.ledgerTimeout == ledgerStallTimeout {
+				detector.deferralTimesByStudy[study.GetName()] = now
+			}
+			stall.ledgerTimeout = min(2*stall.ledgerTimeout, maxStallTimeout)
 		}
 		if lacksClients {
 			detector.deferAfterClientStall(study.GetName(), stall, now)
@@ -178,7 +202,7 @@ func (detector *stallDetector) deferAfterClientStall(study string, stall *studyS
 func (stall *studyStall) applyRenewal(study *pomonav1.Study, now time.Time) {
 	switch {
 	case stall.idleStart.IsZero() || stall.round != study.GetCurrentRound():
-		stall.clientTimeout, stall.trusteeTimeout = clientStallTimeout, trusteeStallTimeout
+		stall.clientTimeout, stall.trusteeTimeout, stall.ledgerTimeout = clientStallTimeout, trusteeStallTimeout, ledgerStallTimeout
 		stall.restartTimeouts(now)
 	case stall.assignmentNumber != study.GetAssignmentNumber():
 		if study.GetReleasePending() {
@@ -187,8 +211,16 @@ func (stall *studyStall) applyRenewal(study *pomonav1.Study, now time.Time) {
 		stall.restartTimeouts(now)
 	case study.GetReleasePending() || study.GetUndecidedState() != pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED:
 		stall.idleStart = now
+	case !stall.dueTime.IsZero() && now.Sub(stall.renewalTime) >= leaseDuration:
+		// During an outage of the group, clients cannot look this process up.
+		stall.idleStart = now
 	}
-	stall.round, stall.assignmentNumber = study.GetCurrentRound(), study.GetAssignmentNumber()
+	stall.round, stall.assignmentNumber, stall.renewalTime = study.GetCurrentRound(), study.GetAssignmentNumber(), now
+}
+
+func (stall *studyStall) isAttemptOverdue(now time.Time) bool {
+	return stall.round > 1 && stall.round != stall.clientStallRound && !stall.dueTime.IsZero() &&
+		min(now.Sub(stall.dueTime), now.Sub(stall.idleStart)) >= dueAttemptTimeout
 }
 
 func (stall *studyStall) restartTimeouts(now time.Time) {

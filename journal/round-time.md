@@ -57,6 +57,8 @@ of 54 s still ended the participation, against 72 s before. With the present rul
 postpones, at most twice for each start of the program. That shows that the trainer was late, as the next declaration does. No tester has seen this last change; the finds' scripts pass.
 
 One cost stays. In a study without a period, a stall of a trainer with a declared time can span the next attempt, and so miss two rounds instead of one.
+With a declared 1 s, a stall of 2 s cost one round, and stalls of 6 and 15 s two. The second round could include the client only by starting its training when the stalled call ends,
+which would reveal that call's duration, or by the longer time that was rejected above.
 
 The last find also showed an older leak of the same kind, in [the call that follows the lease](bugs/trainer-delays-calls-on-one-processor.md).
 

@@ -8,3 +8,4 @@
 - **Two regressions,** found by another model tester. A Python program waited for a slow patient until the old deadline, so that patient decided whether its hospital finished the retry in time. The scheduler now asks the agent every 50 ms whether the attempt has ended (`test_ended_attempt_stops_a_slow_call`). And the feed began to poll only after 1 s, which exceeds a short `join_timeout`. It now waits at most a quarter of that.
 - **Limits:** An agent of version 4 still sleeps through the retry.
 - **Tests:** `TestClientLeavesAnEndedAttemptAtEveryStage`. On real processes, the retry had all five hospitals after a kill, a kill in the final evaluation, and a pause with a resume.
+  Later, each of a kill, a clean stop and a pause of the process struck at nine points from the join to the release, once. Every round of those runs had all five hospitals.

@@ -152,7 +152,7 @@ func (feed *feed) addPendingCalls(delta int) {
 		feed.stopWatch = nil
 	} else if feed.stopWatch == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		timer := time.AfterFunc(min(leaseWatchDelay, feed.spec.GetJoinTimeout().AsDuration()/4), func() {
+		timer := time.AfterFunc(feed.getWatchDelay(), func() {
 			for feed.waitForChange(ctx, feed.getLatest()) == nil {
 			}
 		})
@@ -161,6 +161,10 @@ func (feed *feed) addPendingCalls(delta int) {
 			cancel()
 		}
 	}
+}
+
+func (feed *feed) getWatchDelay() time.Duration {
+	return min(leaseWatchDelay, feed.spec.GetJoinTimeout().AsDuration()/4)
 }
 
 // waitForChange blocks until the latest announcement is no longer known, or one long poll has ended.

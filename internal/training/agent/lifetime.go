@@ -23,8 +23,16 @@ func (attempt *Attempt) followStudy() (stop func()) {
 // bindLifetime returns a context that ends with the attempt, with the cause [ErrAttemptEnded]. The service causes both events
 // that end an attempt, so the time reveals no record.
 func (attempt *Attempt) bindLifetime(ctx context.Context) (_ context.Context, release func()) {
+	return attempt.bindExtendedLifetime(ctx, 0)
+}
+
+// bindExtendedLifetime is bindLifetime for a context that outlasts the attempt by gracePeriod.
+func (attempt *Attempt) bindExtendedLifetime(ctx context.Context, gracePeriod time.Duration) (_ context.Context, release func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(attempt.announcement.lifetime, func() { cancel(ErrAttemptEnded) })
+	stop := context.AfterFunc(attempt.announcement.lifetime, func() {
+		_ = transport.Sleep(ctx, gracePeriod)
+		cancel(ErrAttemptEnded)
+	})
 	return ctx, func() {
 		stop()
 		cancel(nil)

@@ -3,10 +3,13 @@ package agent
 import (
 	"context"
 	"errors"
+	"math"
+	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/study/model"
@@ -67,6 +70,38 @@ func TestClientLeavesAnEndedAttemptAtEveryStage(t *testing.T) {
 					t.Errorf("error is %v after %d uploads, expected ErrAttemptEnded and none", err, len(fixture.uploads))
 				}
 			})
+		}
+	}
+}
+
+func TestFailingUploadEndsWithItsAttempt(t *testing.T) {
+	t.Parallel()
+	fixture := newFixture(t, 1)
+	fixture.announcement.UploadTimeLeft, fixture.uploadWindow = durationpb.New(time.Hour), time.Hour
+	fixture.failedUploadCount.Store(math.MaxInt32)
+	update, err := fixture.joinAttempt(fixture.newAgent("first"), 2)
+	mustSucceed(t, err)
+	upload, err := update.Seal(t.Context(), nil)
+	mustSucceed(t, err)
+	defer upload.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	result := make(chan error)
+	go func() { result <- upload.Send(ctx) }()
+	announceNextRound := sync.OnceFunc(func() {
+		next := proto.CloneOf(fixture.announcement)
+		next.Attempt.Round++
+		fixture.laterAnnouncement.Store(next)
+	})
+	for {
+		select {
+		case <-fixture.uploads:
+			announceNextRound()
+		case err := <-result:
+			if !errors.Is(err, ErrAttemptEnded) {
+				t.Errorf("error is %v, expected ErrAttemptEnded", err)
+			}
+			return
 		}
 	}
 }

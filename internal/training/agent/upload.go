@@ -99,6 +99,9 @@ func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt
 			attempt.agent.lastUploadDuration.Store(int64(time.Since(startTime)))
 		}
 	}()
+	// A reply may be in transit when the next attempt is announced, and the client must still join that one.
+	ctx, release := attempt.bindExtendedLifetime(ctx, attempt.feed.getWatchDelay())
+	defer release()
 	err = attempt.callAggregator(ctx, func(ctx context.Context, server server) (err error) {
 		recordProgress := func() {}
 		if server.isRelay {
@@ -109,6 +112,9 @@ func (upload *Upload) sendVector(ctx context.Context, attempt *Attempt) (receipt
 		receipt, err = upload.sendRequest(ctx, server, recordProgress)
 		return err
 	})
+	if err != nil && errors.Is(context.Cause(ctx), ErrAttemptEnded) {
+		err = fmt.Errorf("%w: %w", ErrAttemptEnded, err)
+	}
 	return receipt, upload.markUnconfirmed(attempt.wrapError("upload", err))
 }
 

@@ -66,9 +66,10 @@ func TestOnlyAStalledUploadBypassesTheRelay(t *testing.T) {
 			attempt.relay = &relaySession{address: fixture.address, lifetime: context.Background()}
 			attempt.announcement = &announcement{
 				holder: &leaseHolder{address: fixture.address, tenure: t.Context()}, uploadDeadline: time.Now().Add(test.timeLeft),
+				lifetime: t.Context(),
 			}
 			// A feed that has stopWatch starts no poll of the aggregator.
-			attempt.feed = &feed{stopWatch: func() {}}
+			attempt.feed = &feed{spec: fixture.spec, stopWatch: func() {}}
 			_, err := upload.sendVector(t.Context(), &attempt)
 			if err != nil || direct.hasAccepted != test.isBypassed {
 				t.Errorf("%s: error is %v and isBypassed is %t, expected no error and %t", name, err, direct.hasAccepted, test.isBypassed)

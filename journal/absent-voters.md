@@ -104,6 +104,10 @@ fence a whole site that may return. And the commit by four would be a second kin
 Recording at most one absent voter is the last column by other means: D stays present, so a recovery of B and C must hear it, and stall 1 then needs a new recovery rule too.
 `TestTwoAbsentNodesAllowRestartsAndReplaceALostNodeAfterItsExcuse` runs the second and the last row on real processes.
 
+`TestFourOfFiveNodesResumeAfterTwoWereAbsent` is the commit of H2, and the silent stall with two nodes down and three restarted in
+`TestReplicationEndsStallsAndLosesNothing` is H1, so no safe rule passes both. That includes a *substitute*: a second lost voter that counts in quorums, never leads, and may be omitted by a recovery that hears two running voters.
+It gives the last column. The same holds when a proxy refuses the connections of two running nodes for a second: the others cannot tell that from the loss of their site.
+
 In every wait, `status`, the alert and the log name `pomona node excuse`.
 
 ## Evidence

@@ -162,7 +162,7 @@ func (replica *Replica) flushAbsence() {
 	}
 }
 
-// probeVoters returns the lost voters that every other present one has reported as silent. It sends nothing unless a voter
+// probeVoters returns the lost voters that every other present and running one has reported as silent. It sends nothing unless a voter
 // is lost or absent.
 func (replica *Replica) probeVoters() (silentIDs []uint64) {
 	if !replica.canChangeAbsence() {
@@ -177,7 +177,7 @@ func (replica *Replica) probeVoters() (silentIDs []uint64) {
 			replica.sendOnEveryRoute(nodeID, membership.Voters, &wire.ProbeRequest{})
 		case replica.isLost(nodeID):
 			suspectIDs = append(suspectIDs, nodeID)
-		default:
+		case !replica.environment.IsStopped(nodeID):
 			reporterIDs = append(reporterIDs, nodeID)
 		}
 	}

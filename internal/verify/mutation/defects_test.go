@@ -230,6 +230,8 @@ var defects = []defect{
 	{"relay_precedes_version_5", "replication/replica/relay.go", []string{"clusterversion.Fifth", "clusterversion.Fourth"}, outageChecks},
 	{"chunk_is_never_released", "replication/replica/source.go",
 		[]string{"source.releaseBudget()\n\t\tsource.isReading", "source.isReading"}, replicationChecks},
+	{"stopped_voter_must_report", absencePath, []string{"case !replica.environment.IsStopped(nodeID):", "default:"},
+		[]check{newTestCheck("a scripted history", "../simulation", `--- FAIL: \w+`, "-test.run=WitnessStopsSecond")}},
 	{"boot_record_ignores_term", bootPath, []string{" && replica.hardState.Term >= record.Term", ""}, outageChecks},
 	{"boot_record_ignores_position", bootPath, []string{"replica.log.contains(record.Last)", "true"}, outageChecks},
 	{"boot_record_saved_during_recovery", bootPath, []string{" && replica.recovery == nil", ""}, outageChecks},

@@ -99,6 +99,23 @@ func TestRestartedNodesRecoverAcrossACutLink(t *testing.T) {
 		scriptedFault{10 * time.Second, func(simulation *Simulation, _ time.Duration) { simulation.getNode(2).crash(0) }})
 }
 
+// The cut makes nodes 1 and 2 the witnesses of node 5, so the stop of node 2 voids that notice. Its own stays usable.
+func TestFourOfFiveNodesResumeIfAWitnessStopsSecond(t *testing.T) {
+	requireResumption(t, 5,
+		scriptedFault{0, func(simulation *Simulation, remainingTime time.Duration) {
+			for _, nodeID := range []uint64{3, 4} {
+				simulation.network.cutEnds[link{5, nodeID}] = simulation.now + time.Second
+			}
+			simulation.getNode(5).stopCleanly(remainingTime)
+		}},
+		scriptedFault{4 * time.Second, func(simulation *Simulation, _ time.Duration) { simulation.getNode(2).stopCleanly(7 * time.Second) }},
+		scriptedFault{8 * time.Second, func(simulation *Simulation, _ time.Duration) {
+			for _, nodeID := range []uint64{1, 3, 4} {
+				simulation.getNode(nodeID).stopCleanly(2 * time.Second)
+			}
+		}})
+}
+
 // This test shows an open bug, and is expected to fail: the notice of the first stop ends with its witness, the leader.
 func TestTwoOfThreeNodesResumeAfterCleanStopsInAnyOrder(t *testing.T) {
 	expectStall(t, 3,

@@ -259,7 +259,9 @@ func (state *restoration) recoverDecisions(decisionGroup, shard *group) {
 		}
 		found := decisionGroup.recovery.FindDecision(shardIndex, id.GetSequence())
 		if found == nil && decisionGroup.earlierRecovery != nil {
-			found = decisionGroup.earlierRecovery.FindDecision(shardIndex, id.GetSequence())
+			if found = decisionGroup.earlierRecovery.FindDecision(shardIndex, id.GetSequence()); found == nil {
+				found = decisionGroup.recovery.BoundRoundDecision(decisionGroup.earlierRecovery, shardIndex, id.GetSequence())
+			}
 		}
 		if found != nil {
 			state.decisions[shardIndex] = append(state.decisions[shardIndex], &statev1.RecoveredDecision{

@@ -96,6 +96,49 @@ func TestDecisionThatTheNewestSnapshotHasDiscardedSettlesItsHold(t *testing.T) {
 	}
 }
 
+func TestRoundWhoseEndOnlyASnapshotHasSettlesItsHold(t *testing.T) {
+	const chargedUnits = roundUnits - 1000
+	commit := func(lost *testLedger, round *transaction) { lost.commitTransaction(round, chargedUnits) }
+	for name, testCase := range map[string]struct {
+		admittedShardCount int
+		isAdmissionLost    bool
+		endRound           func(*testLedger, *transaction)
+		expectedUnits      [2]uint64
+	}{
+		"commit":     {2, false, commit, [2]uint64{chargedUnits, chargedUnits}},
+		"late shard": {1, false, commit, [2]uint64{chargedUnits, 0}},
+		"lost admission and release": {2, true, func(lost *testLedger, round *transaction) {
+			commit(lost, round)
+			lost.releaseModel(round)
+		}, [2]uint64{chargedUnits, chargedUnits}},
+		"abort":  {2, false, func(lost *testLedger, round *transaction) { lost.decide(&statev1.Abort{Subject: round.subject}) }, [2]uint64{}},
+		"expiry": {2, false, func(lost *testLedger, _ *transaction) { lost.decide(&statev1.AdvanceClock{NowMs: 5000}) }, [2]uint64{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost := newLedger(t)
+			round := lost.openAttempt()
+			lost.createHolds(round)
+			// Every log ends here, also that after the decision group's older snapshot.
+			archived := lost.getCut()
+			lost.decide(&statev1.Admit{Subject: round.subject, Admitted: round.admitted[:testCase.admittedShardCount], Final: true})
+			if lost.decide(&statev1.AdvanceClock{NowMs: 1}); !testCase.isAdmissionLost {
+				archived = lost.getCut()
+			}
+			testCase.endRound(lost, round)
+			lost.settleHolds(0)
+			lost.settleHolds(1)
+			lost.takeLaterSnapshot()
+			restored, _ := lost.restore(archived)
+			for shard, expected := range testCase.expectedUnits {
+				if trueUnits, units := lost.getUsedUnits(uint32(shard), 0), restored.getUsedUnits(uint32(shard), 0); trueUnits != expected || units != expected+shareUnits {
+					t.Errorf("the patient of shard %d had used %d units, and has used %d, expected %d and then also the share", shard, trueUnits, units, expected)
+				}
+			}
+			restored.checkContinues()
+		})
+	}
+}
+
 func TestDecisionThatOnlyASnapshotsRecordHasSettlesItsHold(t *testing.T) {
 	const reservedUnits, chargedUnits = 9000, 4000
 	commit := func(direct *transaction, uncharged ...patient.Index) *statev1.Commit {

@@ -116,6 +116,28 @@ func (group *Group) rebuildDecision(shard uint32, sequence uint64) *statev1.Shar
 	return decision
 }
 
+// BoundRoundDecision returns a decision on a round's hold that charges at least what the discarded one did, or nil. It is exact
+// unless the round committed with uncharged patients, of whom its audit record has only a hash, or earlier lacks its admitted shards.
+// earlier is a replay of the same group that has ended while the round was undecided, and so has its sequence number.
+func (recovery *Recovery) BoundRoundDecision(earlier *Recovery, shard uint32, sequence uint64) *statev1.ShardDecision {
+	opened := earlier.group.transactions.Select(func(transaction *statev1.TransactionRecord) bool {
+		return transaction.Reservation.Sequence == sequence && transaction.Outcome.GetAttempt() != nil
+	})
+	if len(opened) == 0 {
+		return nil
+	}
+	encoded, found := recovery.group.findRecord(opened[0].Outcome)
+	if !found {
+		return nil
+	}
+	outcome, decision := recovery.group.decodeRecord(encoded).Outcome, &statev1.ShardDecision{Sequence: sequence}
+	_, isAdmitted := findShardPatients(opened[0].Reservation.Admitted, shard)
+	if IsCharged(outcome.State) && (isAdmitted || opened[0].Outcome.State != stateReserved) {
+		decision.CostUnits = outcome.CostUnits
+	}
+	return decision
+}
+
 // HasDecisionsFrom reports whether the replay has seen every decision from position on in the shard's queue. If not, the
 // group's snapshot was taken after the shard had confirmed more than its archived log has.
 func (recovery *Recovery) HasDecisionsFrom(shard uint32, position uint64) bool {

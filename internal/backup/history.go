@@ -54,6 +54,7 @@ func (roots sealedRoots) checkHistory(ctx context.Context, stored archive.Archiv
 			report(err)
 		}
 	}
+	check.ReadsAhead = true
 	checks, ctx := errgroup.WithContext(ctx)
 	for decisionGroup, objects := range roots {
 		checks.Go(func() error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
@@ -19,6 +20,8 @@ type Check struct {
 	Sources []archive.Location
 	// ReadsAll also reads what is below an index that every location has, and ReadsParts only its parts.
 	ReadsAll, ReadsParts bool
+	// ReadsAhead reads readAheadCount segments at a time, instead of one.
+	ReadsAhead bool
 	// Repairs replaces each missing, damaged or unreadable copy with an intact one.
 	Repairs bool
 	// ReportDamage receives a [CopyError] for each such copy, unless that location lacks its parent too.
@@ -80,6 +83,25 @@ type treeWalk struct {
 
 	store  Store
 	losses []error
+	// copiesByName has the segments that were read ahead.
+	copiesByName map[string][]objectCopy
+}
+
+// readAheadCount bounds the memory of a walk.
+const readAheadCount = 8
+
+// readSegments replaces copiesByName.
+func (walk *treeWalk) readSegments(ctx context.Context, segments []*statev1.HistoryObject) {
+	copies := make([][]objectCopy, len(segments))
+	var reads sync.WaitGroup
+	for index, segment := range segments {
+		reads.Go(func() { copies[index] = walk.store.readCopies(ctx, walk.store.getID(segment)) })
+	}
+	reads.Wait()
+	walk.copiesByName = map[string][]objectCopy{}
+	for index, segment := range segments {
+		walk.copiesByName[walk.store.getID(segment).name] = copies[index]
+	}
 }
 
 // MaxLossCount bounds the objects that one error names.
@@ -104,7 +126,11 @@ func (walk *treeWalk) checkObject(ctx context.Context, id objectID, object *stat
 	var intact objectCopy
 	var damaged []objectCopy
 	var absences []string
-	for _, read := range walk.store.readCopies(ctx, id) {
+	copies, isRead := walk.copiesByName[id.name]
+	if !isRead {
+		copies = walk.store.readCopies(ctx, id)
+	}
+	for _, read := range copies {
 		if read.err == nil {
 			intact = read
 			continue
@@ -196,7 +222,10 @@ func (walk *treeWalk) checkIndex(ctx context.Context, object *statev1.HistoryObj
 	if !readsChildren {
 		index.Children = nil
 	}
-	for _, child := range index.Children {
+	for position, child := range index.Children {
+		if walk.ReadsAhead && child.GetLevel() == 0 && position%readAheadCount == 0 {
+			walk.readSegments(ctx, index.Children[position:min(position+readAheadCount, len(index.Children))])
+		}
 		if err := walk.checkObject(ctx, walk.store.getID(child), child, incomplete); err != nil {
 			return err
 		}

@@ -36,6 +36,8 @@ type GroupCheckpoint struct {
 	LastSHA256  []byte  `json:"last_sha256"`
 	Summary     Summary `json:"summary"`
 	MarkerCount uint64  `json:"marker_count"`
+	// LastRestoreID is that of the last marker. Version 4 did not store it.
+	LastRestoreID string `json:"last_restore_id,omitempty"`
 	// LatestOutcomes has a serialized Outcome for each study. UnsaltedStudies are those whose outcome precedes a separator.
 	LatestOutcomes  [][]byte `json:"latest_outcomes"`
 	UnsaltedStudies []string `json:"unsalted_studies"`
@@ -94,11 +96,11 @@ func ResumeVerification(ctx context.Context, ledger Ledger, manifest *identity.M
 	}
 	// Only the restore of a backup from before they were added can remove groups. One that is added again has no marker.
 	for group, err := range divergences {
-		if err != nil && (verifiers[group].markerCount > 0 || verifiers[0].markerCount <= previous.Groups[0].MarkerCount) {
+		if err != nil && (verifiers[group].markerCount > 0 || !verifiers[0].hasRestoreAfter(previous.Groups[0])) {
 			return Summary{}, previous, err
 		}
 	}
-	if len(previous.Groups) > len(verifiers) && verifiers[0].markerCount <= previous.Groups[0].MarkerCount {
+	if len(previous.Groups) > len(verifiers) && !verifiers[0].hasRestoreAfter(previous.Groups[0]) {
 		return Summary{}, previous, fmt.Errorf("%w: it had %d decision groups, and now has %d", ErrDiverged, len(previous.Groups), len(verifiers))
 	}
 	var total Summary
@@ -147,10 +149,15 @@ func verifyGroup(
 	certificates.SetLimit(runtime.GOMAXPROCS(0))
 	verifier.deferCheck = certificates.Go
 	err := fetchRecords(ctx, ledger, head, verifier.position, decodeHashedRecord, verifier.verifyRecord)
-	if err = cmp.Or(certificates.Wait(), err, verifier.endGroup()); err == nil && isComparable && verifier.markerCount <= start.MarkerCount {
+	if err = cmp.Or(certificates.Wait(), err, verifier.endGroup()); err == nil && isComparable && !verifier.hasRestoreAfter(start) {
 		err = fmt.Errorf("%w: it had %d records, and the last of them is now missing or different", ErrDiverged, start.RecordCount)
 	}
 	return verifier, err
+}
+
+// hasRestoreAfter also compares the IDs, which ascend with time, because the restore of a backup drops the markers after that backup.
+func (verifier *Verifier) hasRestoreAfter(start GroupCheckpoint) bool {
+	return verifier.markerCount > start.MarkerCount || start.LastRestoreID != "" && verifier.lastRestoreID > start.LastRestoreID
 }
 
 // continuesCheckpoint only selects where to start. The verification of the next record, or of the head, is the proof.
@@ -164,7 +171,7 @@ func continuesCheckpoint(ctx context.Context, ledger Ledger, head *pomonav1.Audi
 
 func (verifier *Verifier) adoptCheckpoint(start GroupCheckpoint) error {
 	verifier.position, verifier.previousSHA256, verifier.markerCount = start.RecordCount, start.LastSHA256, start.MarkerCount
-	verifier.summary = start.Summary
+	verifier.summary, verifier.lastRestoreID = start.Summary, start.LastRestoreID
 	verifier.summary.ResumedCount = start.Summary.RecordCount
 	for _, encoded := range start.LatestOutcomes {
 		outcome := new(pomonav1.Outcome)
@@ -180,7 +187,10 @@ func (verifier *Verifier) adoptCheckpoint(start GroupCheckpoint) error {
 }
 
 func (verifier *Verifier) makeCheckpoint() GroupCheckpoint {
-	end := GroupCheckpoint{RecordCount: verifier.position, LastSHA256: verifier.previousSHA256, Summary: verifier.summary, MarkerCount: verifier.markerCount}
+	end := GroupCheckpoint{
+		RecordCount: verifier.position, LastSHA256: verifier.previousSHA256, Summary: verifier.summary,
+		MarkerCount: verifier.markerCount, LastRestoreID: verifier.lastRestoreID,
+	}
 	for _, study := range slices.Sorted(maps.Keys(verifier.latestByStudy)) {
 		outcome := verifier.latestByStudy[study]
 		if end.LatestOutcomes = append(end.LatestOutcomes, statestore.Marshal(outcome)); slices.Contains(verifier.unsaltedCharges, outcome) {

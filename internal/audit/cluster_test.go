@@ -42,6 +42,15 @@ func TestVerificationResumesFromACheckpoint(t *testing.T) {
 	if _, err := resume(append(slices.Clone(rounds), restorerecord.NewMarker("restore")), transactions[1:]); err != nil {
 		t.Errorf("the error is %v for a group that a restore has lost, and that was added again", err)
 	}
+	// A restore from a backup that precedes the last restore replaces that one's marker.
+	ledger.outcomesByGroup = [][]*pomonav1.Outcome{rounds, append(transactions[:2:2], restorerecord.NewMarker("20300102"))}
+	_, checkpoint, err = audit.ResumeVerification(t.Context(), ledger, manifest, audit.Checkpoint{})
+	testutil.RequireNoError(t, err)
+	for restoreID, expectedErr := range map[string]error{"20300101": audit.ErrDiverged, "20300102": audit.ErrDiverged, "20300103": nil} {
+		if _, err := resume(rounds, append(transactions[:1:1], restorerecord.NewMarker(restoreID))); !errors.Is(err, expectedErr) {
+			t.Errorf("the error with the marker of restore %s is %v, expected %v", restoreID, err, expectedErr)
+		}
+	}
 	_, err = audit.VerifyCluster(t.Context(), &fakeLedger{ledger.Consortium, t, ledger.signer, [][]*pomonav1.Outcome{rounds, rounds}}, manifest)
 	expectErrorText(t, err, "has rounds in decision groups 0 and 1")
 }

@@ -54,8 +54,9 @@ type Verifier struct {
 	// charges_sha256 with a salt, which the verifier lacks.
 	unsaltedCharges []*pomonav1.Outcome
 	// firstGroup is the group that the first head must have. markerCount counts the markers of restores.
-	firstGroup  uint32
-	markerCount uint64
+	firstGroup    uint32
+	markerCount   uint64
+	lastRestoreID string
 	// deferCheck, unless it is nil, runs a check in the background, and its owner collects the error.
 	deferCheck func(check func() error)
 }
@@ -147,6 +148,7 @@ func (verifier *Verifier) verifyOutcome(outcome *pomonav1.Outcome) error {
 			verifier.unsaltedCharges = slices.Collect(maps.Values(verifier.latestByStudy))
 		}
 		if restorerecord.IsMarker(outcome) {
+			verifier.lastRestoreID = outcome.Detail
 			if verifier.markerCount++; verifier.heads[len(verifier.heads)-1].DecisionGroup == 0 {
 				verifier.summary.RestoreCount++
 			}

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -201,6 +202,19 @@ func TestOnlyTheDefaultTrainingTimeGrowsAfterLateness(t *testing.T) {
 		}
 		if !slices.Equal(trainingTimes, testCase.expected) {
 			t.Errorf("%+v: the training times are %v", testCase, trainingTimes)
+		}
+	}
+}
+
+func TestStatisticsGetTheWholeWindowUnlessADropoutRepeatsTheRound(t *testing.T) {
+	attempt := newTimedAttempt(t, 1, 0)
+	_, longest := attempt.feed.computeTrainingWindow()
+	spec := *attempt.feed.spec
+	spec.StudySpec = proto.CloneOf(spec.StudySpec)
+	spec.Statistics, attempt.feed = []*pomonav1.Statistic{{}}, &feed{spec: &spec}
+	for minClientCount, expectedTime := range map[uint32]time.Duration{spec.ClientCount: firstTrainingTime, spec.ClientCount - 1: longest} {
+		if spec.MinClientCount = minClientCount; attempt.selectTrainingTime() != expectedTime {
+			t.Errorf("with min_client_count %d the training time is %v, expected %v", minClientCount, attempt.selectTrainingTime(), expectedTime)
 		}
 	}
 }

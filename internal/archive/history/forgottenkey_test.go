@@ -34,3 +34,16 @@ func TestForgottenKeyIsSearchedInTheArchive(t *testing.T) {
 		return coordinator.NewProtocol(queryEnvironment(runQuery), sharding.Layout{ShardCount: 1, DecisionGroupCount: 1}).CheckForgottenKey
 	})
 }
+
+func TestGroupsAreAddedOnlyOnceEveryKeyIsRemembered(t *testing.T) {
+	for rememberedCount, isAllowed := range map[uint64]bool{0: false, 99: false, 100: true} {
+		runQuery := func(context.Context, *statev1.DecisionQuery) (*statev1.DecisionResult, error) {
+			sealed := &statev1.SealedHistory{DroppedPosition: 100, RememberedCount: rememberedCount}
+			return &statev1.DecisionResult{HistoryPage: &statev1.HistoryPage{Sealed: sealed}}, nil
+		}
+		protocol := coordinator.NewProtocol(queryEnvironment(runQuery), sharding.Layout{ShardCount: 1, DecisionGroupCount: 1})
+		if err := protocol.CheckKeysRemembered(t.Context(), sharding.MakeDecisionGroupID(0)); (err == nil) != isAllowed {
+			t.Errorf("with %d of 100 records remembered, the error is %v", rememberedCount, err)
+		}
+	}
+}

@@ -20,8 +20,7 @@ func (protocol *Protocol) CheckForgottenKey(ctx context.Context, id *pomonav1.Tr
 	if remembersAll.Load() || protocol.isKeyCurrent(id.Key) {
 		return nil
 	}
-	state, err := protocol.queryDecisions(ctx, group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ReadHistory{ReadHistory: &statev1.ReadHistory{}}})
-	if page := state.HistoryPage; err != nil {
+	if page, err := protocol.readHistoryState(ctx, group); err != nil {
 		return err
 	} else if decision.CountForgottenRecords(page.Sealed) == 0 {
 		remembersAll.Store(page.HasFifthVersion)
@@ -38,6 +37,22 @@ func (protocol *Protocol) CheckForgottenKey(ctx context.Context, id *pomonav1.Tr
 		return err
 	}
 	return apierror.New(apierror.Stale, "%s, before the ledger's window of keys; reserve under a new key", decision.DescribeEnd(result.Outcome))
+}
+
+// CheckKeysRemembered must pass for each of the first groups, at version 5, before groups are added. A group takes a forgotten key back
+// when it remembers it, and callers rely on a delegation never changing.
+func (protocol *Protocol) CheckKeysRemembered(ctx context.Context, group sharding.GroupID) error {
+	page, err := protocol.readHistoryState(ctx, group)
+	if recordCount := decision.CountForgottenRecords(page.GetSealed()); recordCount > 0 {
+		return apierror.New(apierror.Unavailable, "%s is reading the keys of version 4's history from the archive, with %d records left: "+
+			"repeat the call afterwards", group, recordCount)
+	}
+	return err
+}
+
+func (protocol *Protocol) readHistoryState(ctx context.Context, group sharding.GroupID) (*statev1.HistoryPage, error) {
+	state, err := protocol.queryDecisions(ctx, group, &statev1.DecisionQuery{Operation: &statev1.DecisionQuery_ReadHistory{ReadHistory: &statev1.ReadHistory{}}})
+	return state.GetHistoryPage(), err
 }
 
 // isKeyCurrent reports whether key is a UUIDv7 of about this time, which spares frequent callers the search.

@@ -53,6 +53,8 @@ func (manager *Manager) AddDecisionGroups(
 		return nil, err
 	} else if err := manager.Archiver.CheckGrowth(ctx); err != nil {
 		return nil, err
+	} else if err := manager.checkKeysRemembered(ctx); err != nil {
+		return nil, err
 	}
 	updated, err := manager.proposeChange(ctx, &statev1.CatalogCommand{Operation: &statev1.CatalogCommand_AddDecisionGroups{AddDecisionGroups: command}})
 	if apierror.GetReason(err) == apierror.Stale {
@@ -61,6 +63,20 @@ func (manager *Manager) AddDecisionGroups(
 		return nil, err
 	}
 	return &pomonav1.AddDecisionGroupsResponse{PlacementVersion: updated.Version}, nil
+}
+
+// checkKeysRemembered first brings each group to version 5, from which it forgets no further key.
+func (manager *Manager) checkKeysRemembered(ctx context.Context) error {
+	protocol := coordinator.New(ctx, manager.Router)
+	for index := range uint32(manager.Placements.GetLayout().GetFirstGroupCount()) {
+		id := sharding.MakeDecisionGroupID(index)
+		if err := manager.Router.EnterClusterVersion(ctx, id); err != nil {
+			return err
+		} else if err := protocol.CheckKeysRemembered(ctx, id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkServers refuses to add groups that could not start, or whose studies an aggregator would not run.

@@ -7,5 +7,7 @@
 - **Rejected:** Refusing every key that is no UUIDv7, which breaks the manual's own examples. Searching the archive at each reservation, which would put remote reads on every new key, and fail all of them for one lost segment. A Bloom filter, which would refuse some new keys.
 - **Cost:** One entry of 22 bytes, before the store's overhead, for each such key, for good. Once records are dropped, a new key costs its coordinator one more lookup; the replicas skip it, as they do the search of the history. A program that meant to use one key again after the window is refused.
 - **What failed:** The first fix left version 4's keys unprotected until the sealer reached them, and for good behind a lost segment. A model tester charged one twice right after an upgrade. So until a group has remembered all, the coordinator searches the archive for each key but a fresh UUIDv7. The second fix then refused every new key for good behind a lost index, so the sealer now passes over what every location has lost.
-- **Limit:** A key that version 4 dropped, and whose record is lost at the upgrade, can be charged again. Nothing has that key any more.
+- **Limit:** A key that version 4 dropped, and whose record is lost at the upgrade, can be charged again. No fix is possible: version 4 deleted the key from the nodes, and a shard
+  kept its digest only until the settlement, so that key and a new one look the same. Refusing both stops every new key for good, as the second fix did.
+  `TestKeyInALostSegmentOfFourthVersionOpensNoSecondTransaction` is the expected failure.
 - **Tests:** `TestDroppedKeyOpensNoSecondTransaction`, `TestForgottenKeyIsSearchedInTheArchive`, `TestKeysWithATimeTakeNoSpace`, `TestRetriesAfterTheWindowFindTheCommit`.

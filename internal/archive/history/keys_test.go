@@ -127,6 +127,20 @@ func TestLostObjectKeepsNoOtherKeyFromBeingRemembered(t *testing.T) {
 	}
 }
 
+func TestKeyInALostSegmentOfFourthVersionOpensNoSecondTransaction(t *testing.T) {
+	f := newTwins(t, 1, 2, smallWindow)
+	f.enterVersion(clusterversion.Fourth)
+	openings := f.commitKeys(makeKeyWithoutTime)
+	testutil.RequireNoError(t, f.runSealer())
+	f.enterVersion(clusterversion.Fifth)
+	for _, location := range f.locations {
+		maps.DeleteFunc(location.objects, func(name string, _ []byte) bool { return strings.Contains(name, ".segment.000000000000.") })
+	}
+	testutil.RequireNoError(t, f.runSealer())
+	result, _ := f.applyToSealing(openings[0])
+	testutil.ExpectFailure(t, result.Reservation != nil, "the key has opened a second transaction, expected a refusal")
+}
+
 func TestFalseAbsenceOfAnObjectForgetsNoKey(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"segment", "index"} {

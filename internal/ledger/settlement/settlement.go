@@ -9,6 +9,7 @@ import (
 	"time"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	"github.com/pomona-consortium/pomona/internal/ledger/coordinator"
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
@@ -31,6 +32,8 @@ const (
 	maxAdvanceWait = time.Second
 	// deliveryInterval lets decisions accumulate into one command for each shard. No caller waits for it.
 	deliveryInterval = 100 * time.Millisecond
+	// repairTimeout covers reads of the archive, and the declarations for every patient of a shard.
+	repairTimeout = 10 * time.Minute
 	// rejectionDelay follows a rejection, which no quick retry can repair.
 	rejectionDelay = 5 * time.Second
 	// confirmationDelay is the least time for which the group keeps a decision
@@ -193,6 +196,9 @@ func (replica Replica) deliverSettlement(ctx context.Context, settlement Settlem
 	proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
 	result, err := replica.Router.ProposeToShard(router.WithPacing(proposalCtx), settlement.Shard, settlement.Command)
+	if apierror.GetReason(err) == apierror.InvalidArgument && replica.GetClusterVersion() >= clusterversion.Fifth {
+		result, err = replica.repairSettlement(ctx, settlement, err)
+	}
 	if err == nil {
 		err = settlement.RecordResult(result)
 	}
@@ -200,6 +206,23 @@ func (replica Replica) deliverSettlement(ctx context.Context, settlement Settlem
 		replica.Logger.Error("shard rejected a settlement, so its holds remain", "group", replica.ID, "shard", settlement.Shard, "error", err)
 		_ = transport.Sleep(ctx, rejectionDelay)
 	}
+}
+
+// repairSettlement repeats a rejected settlement if its cause is a hold that version 4 has erased. Its errors are not retryable.
+func (replica Replica) repairSettlement(ctx context.Context, settlement Settlement, rejection error) (result *statev1.ShardResult, err error) {
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	repaired, err := coordinator.New(ctx, replica.Router).ChargeErasedHolds(ctx, settlement.Shard, settlement.Command.GetSettle())
+	if err == nil && repaired == nil {
+		return nil, rejection
+	} else if err == nil {
+		result, err = replica.Router.ProposeToShard(ctx, settlement.Shard, &statev1.ShardCommand{Operation: &statev1.ShardCommand_Settle{Settle: repaired}})
+	}
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%v; the repair has failed: %v", rejection, err)
+	}
+	replica.Logger.Warn("charged a hold that version 4 had erased as prior spend", "group", replica.ID, "shard", settlement.Shard)
+	return result, nil
 }
 
 func (replica Replica) confirmDeliveries(ctx context.Context, deliveries Deliveries) {

@@ -394,6 +394,8 @@ type ShardQuery struct {
 	//	*ShardQuery_ListPriorSpendReviews
 	//	*ShardQuery_GetMigrationProgress
 	//	*ShardQuery_CountWithdrawn
+	//	*ShardQuery_FindErasedHolds
+	//	*ShardQuery_DescribeCharge
 	Operation     isShardQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -571,6 +573,24 @@ func (x *ShardQuery) GetCountWithdrawn() []byte {
 	return nil
 }
 
+func (x *ShardQuery) GetFindErasedHolds() *Settle {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_FindErasedHolds); ok {
+			return x.FindErasedHolds
+		}
+	}
+	return nil
+}
+
+func (x *ShardQuery) GetDescribeCharge() *DescribeCharge {
+	if x != nil {
+		if x, ok := x.Operation.(*ShardQuery_DescribeCharge); ok {
+			return x.DescribeCharge
+		}
+	}
+	return nil
+}
+
 type isShardQuery_Operation interface {
 	isShardQuery_Operation()
 }
@@ -637,6 +657,15 @@ type ShardQuery_CountWithdrawn struct {
 	CountWithdrawn []byte `protobuf:"bytes,90,opt,name=count_withdrawn,json=countWithdrawn,proto3,oneof"`
 }
 
+type ShardQuery_FindErasedHolds struct {
+	// From version 5, for a Settle that the shard has rejected.
+	FindErasedHolds *Settle `protobuf:"bytes,91,opt,name=find_erased_holds,json=findErasedHolds,proto3,oneof"`
+}
+
+type ShardQuery_DescribeCharge struct {
+	DescribeCharge *DescribeCharge `protobuf:"bytes,92,opt,name=describe_charge,json=describeCharge,proto3,oneof"`
+}
+
 func (*ShardQuery_Resolve) isShardQuery_Operation() {}
 
 func (*ShardQuery_GetBalance) isShardQuery_Operation() {}
@@ -666,6 +695,10 @@ func (*ShardQuery_ListPriorSpendReviews) isShardQuery_Operation() {}
 func (*ShardQuery_GetMigrationProgress) isShardQuery_Operation() {}
 
 func (*ShardQuery_CountWithdrawn) isShardQuery_Operation() {}
+
+func (*ShardQuery_FindErasedHolds) isShardQuery_Operation() {}
+
+func (*ShardQuery_DescribeCharge) isShardQuery_Operation() {}
 
 // ShardResult answers a command or a query.
 type ShardResult struct {
@@ -713,6 +746,10 @@ type ShardResult struct {
 	// For Enroll: the positions of the duplicates that it restates. The caller
 	// proposes MoveUnrestated for each, after it has forwarded their values.
 	RestatedPositions []uint32 `protobuf:"varint,58,rep,packed,name=restated_positions,json=restatedPositions,proto3" json:"restated_positions,omitempty"`
+	// For find_erased_holds.
+	ErasedSequences []uint64 `protobuf:"varint,93,rep,packed,name=erased_sequences,json=erasedSequences,proto3" json:"erased_sequences,omitempty"`
+	// For DescribeCharge.
+	Declarations []*DeclarePriorSpend `protobuf:"bytes,94,rep,name=declarations,proto3" json:"declarations,omitempty"`
 	// For a Reserve with counts_exhausted: the patients whom it would also have denied
 	// without any other hold. Withdrawn patients do not count.
 	ExhaustedCount uint64 `protobuf:"varint,90,opt,name=exhausted_count,json=exhaustedCount,proto3" json:"exhausted_count,omitempty"`
@@ -921,6 +958,20 @@ func (x *ShardResult) GetMigrationProgress() *MigrationProgress {
 func (x *ShardResult) GetRestatedPositions() []uint32 {
 	if x != nil {
 		return x.RestatedPositions
+	}
+	return nil
+}
+
+func (x *ShardResult) GetErasedSequences() []uint64 {
+	if x != nil {
+		return x.ErasedSequences
+	}
+	return nil
+}
+
+func (x *ShardResult) GetDeclarations() []*DeclarePriorSpend {
+	if x != nil {
+		return x.Declarations
 	}
 	return nil
 }
@@ -1778,6 +1829,60 @@ func (x *Settle) GetArchivedPosition() uint64 {
 	return 0
 }
 
+// DescribeCharge converts the charge of an erased hold to prior spend.
+type DescribeCharge struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PatientIndexes []uint32               `protobuf:"varint,1,rep,packed,name=patient_indexes,json=patientIndexes,proto3" json:"patient_indexes,omitempty"`
+	// By policy ID.
+	CostUnits     []uint64 `protobuf:"varint,2,rep,packed,name=cost_units,json=costUnits,proto3" json:"cost_units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeCharge) Reset() {
+	*x = DescribeCharge{}
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeCharge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeCharge) ProtoMessage() {}
+
+func (x *DescribeCharge) ProtoReflect() protoreflect.Message {
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeCharge.ProtoReflect.Descriptor instead.
+func (*DescribeCharge) Descriptor() ([]byte, []int) {
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DescribeCharge) GetPatientIndexes() []uint32 {
+	if x != nil {
+		return x.PatientIndexes
+	}
+	return nil
+}
+
+func (x *DescribeCharge) GetCostUnits() []uint64 {
+	if x != nil {
+		return x.CostUnits
+	}
+	return nil
+}
+
 // ChargedKeysRecord has the direct transactions that one Settle has charged.
 type ChargedKeysRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1793,7 +1898,7 @@ type ChargedKeysRecord struct {
 
 func (x *ChargedKeysRecord) Reset() {
 	*x = ChargedKeysRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1910,7 @@ func (x *ChargedKeysRecord) String() string {
 func (*ChargedKeysRecord) ProtoMessage() {}
 
 func (x *ChargedKeysRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[13]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1923,7 @@ func (x *ChargedKeysRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargedKeysRecord.ProtoReflect.Descriptor instead.
 func (*ChargedKeysRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChargedKeysRecord) GetDecisionGroup() uint32 {
@@ -1866,7 +1971,7 @@ type ShardDecision struct {
 
 func (x *ShardDecision) Reset() {
 	*x = ShardDecision{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1983,7 @@ func (x *ShardDecision) String() string {
 func (*ShardDecision) ProtoMessage() {}
 
 func (x *ShardDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[14]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1996,7 @@ func (x *ShardDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDecision.ProtoReflect.Descriptor instead.
 func (*ShardDecision) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardDecision) GetSequence() uint64 {
@@ -1935,7 +2040,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2052,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[15]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2065,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resolve) GetHospital() string {
@@ -1995,7 +2100,7 @@ type GetBalance struct {
 
 func (x *GetBalance) Reset() {
 	*x = GetBalance{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2112,7 @@ func (x *GetBalance) String() string {
 func (*GetBalance) ProtoMessage() {}
 
 func (x *GetBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[16]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2125,7 @@ func (x *GetBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalance.ProtoReflect.Descriptor instead.
 func (*GetBalance) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBalance) GetHospital() string {
@@ -2080,7 +2185,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2197,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[17]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2210,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Balance) GetPatientIndex() uint32 {
@@ -2239,7 +2344,7 @@ type GetStudySpends struct {
 
 func (x *GetStudySpends) Reset() {
 	*x = GetStudySpends{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2356,7 @@ func (x *GetStudySpends) String() string {
 func (*GetStudySpends) ProtoMessage() {}
 
 func (x *GetStudySpends) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[18]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2369,7 @@ func (x *GetStudySpends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudySpends.ProtoReflect.Descriptor instead.
 func (*GetStudySpends) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStudySpends) GetPatientIndex() uint32 {
@@ -2293,7 +2398,7 @@ type PatientHold struct {
 
 func (x *PatientHold) Reset() {
 	*x = PatientHold{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2410,7 @@ func (x *PatientHold) String() string {
 func (*PatientHold) ProtoMessage() {}
 
 func (x *PatientHold) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[19]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2423,7 @@ func (x *PatientHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatientHold.ProtoReflect.Descriptor instead.
 func (*PatientHold) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PatientHold) GetId() *HoldID {
@@ -2350,7 +2455,7 @@ type GetShardStatistics struct {
 
 func (x *GetShardStatistics) Reset() {
 	*x = GetShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2467,7 @@ func (x *GetShardStatistics) String() string {
 func (*GetShardStatistics) ProtoMessage() {}
 
 func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[20]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2480,7 @@ func (x *GetShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardStatistics.ProtoReflect.Descriptor instead.
 func (*GetShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 type ShardStatistics struct {
@@ -2389,7 +2494,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2506,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[21]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2519,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardStatistics) GetPatientCount() uint64 {
@@ -2464,7 +2569,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2581,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[22]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2594,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardRecord) GetFormatVersion() uint32 {
@@ -2573,7 +2678,7 @@ type RecentEnrollment struct {
 
 func (x *RecentEnrollment) Reset() {
 	*x = RecentEnrollment{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2690,7 @@ func (x *RecentEnrollment) String() string {
 func (*RecentEnrollment) ProtoMessage() {}
 
 func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[23]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2703,7 @@ func (x *RecentEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentEnrollment.ProtoReflect.Descriptor instead.
 func (*RecentEnrollment) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecentEnrollment) GetRequestId() uint64 {
@@ -2636,7 +2741,7 @@ type DecisionCursorRecord struct {
 
 func (x *DecisionCursorRecord) Reset() {
 	*x = DecisionCursorRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2753,7 @@ func (x *DecisionCursorRecord) String() string {
 func (*DecisionCursorRecord) ProtoMessage() {}
 
 func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[24]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2766,7 @@ func (x *DecisionCursorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionCursorRecord.ProtoReflect.Descriptor instead.
 func (*DecisionCursorRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DecisionCursorRecord) GetDecisionGroup() uint32 {
@@ -2702,7 +2807,7 @@ type HospitalRecord struct {
 
 func (x *HospitalRecord) Reset() {
 	*x = HospitalRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2819,7 @@ func (x *HospitalRecord) String() string {
 func (*HospitalRecord) ProtoMessage() {}
 
 func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[25]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2832,7 @@ func (x *HospitalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HospitalRecord.ProtoReflect.Descriptor instead.
 func (*HospitalRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HospitalRecord) GetHospital() string {
@@ -2763,7 +2868,7 @@ type ChargingStudyRecord struct {
 
 func (x *ChargingStudyRecord) Reset() {
 	*x = ChargingStudyRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2880,7 @@ func (x *ChargingStudyRecord) String() string {
 func (*ChargingStudyRecord) ProtoMessage() {}
 
 func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[26]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2893,7 @@ func (x *ChargingStudyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargingStudyRecord.ProtoReflect.Descriptor instead.
 func (*ChargingStudyRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChargingStudyRecord) GetStudy() string {
@@ -2848,7 +2953,7 @@ type DeltaChargeRecord struct {
 
 func (x *DeltaChargeRecord) Reset() {
 	*x = DeltaChargeRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2965,7 @@ func (x *DeltaChargeRecord) String() string {
 func (*DeltaChargeRecord) ProtoMessage() {}
 
 func (x *DeltaChargeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[27]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2978,7 @@ func (x *DeltaChargeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaChargeRecord.ProtoReflect.Descriptor instead.
 func (*DeltaChargeRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeltaChargeRecord) GetCostUnits() []uint64 {
@@ -2907,7 +3012,7 @@ type ChargePageRecord struct {
 
 func (x *ChargePageRecord) Reset() {
 	*x = ChargePageRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3024,7 @@ func (x *ChargePageRecord) String() string {
 func (*ChargePageRecord) ProtoMessage() {}
 
 func (x *ChargePageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[28]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3037,7 @@ func (x *ChargePageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargePageRecord.ProtoReflect.Descriptor instead.
 func (*ChargePageRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChargePageRecord) GetRounds() []*DeltaChargeRecord {
@@ -2954,7 +3059,7 @@ type RecentChargeRecord struct {
 
 func (x *RecentChargeRecord) Reset() {
 	*x = RecentChargeRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3071,7 @@ func (x *RecentChargeRecord) String() string {
 func (*RecentChargeRecord) ProtoMessage() {}
 
 func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[29]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3084,7 @@ func (x *RecentChargeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentChargeRecord.ProtoReflect.Descriptor instead.
 func (*RecentChargeRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecentChargeRecord) GetCostUnits() []uint64 {
@@ -3021,7 +3126,7 @@ type PriorSpendRecord struct {
 
 func (x *PriorSpendRecord) Reset() {
 	*x = PriorSpendRecord{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3138,7 @@ func (x *PriorSpendRecord) String() string {
 func (*PriorSpendRecord) ProtoMessage() {}
 
 func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[30]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3151,7 @@ func (x *PriorSpendRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendRecord.ProtoReflect.Descriptor instead.
 func (*PriorSpendRecord) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PriorSpendRecord) GetSpendEntries() *SpendEntrySet {
@@ -3123,7 +3228,7 @@ type SpendEntrySet struct {
 
 func (x *SpendEntrySet) Reset() {
 	*x = SpendEntrySet{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3240,7 @@ func (x *SpendEntrySet) String() string {
 func (*SpendEntrySet) ProtoMessage() {}
 
 func (x *SpendEntrySet) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[31]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3253,7 @@ func (x *SpendEntrySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendEntrySet.ProtoReflect.Descriptor instead.
 func (*SpendEntrySet) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SpendEntrySet) GetEntries() []*SpendEntry {
@@ -3202,7 +3307,7 @@ type SpendEntry struct {
 
 func (x *SpendEntry) Reset() {
 	*x = SpendEntry{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3319,7 @@ func (x *SpendEntry) String() string {
 func (*SpendEntry) ProtoMessage() {}
 
 func (x *SpendEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[32]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3332,7 @@ func (x *SpendEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendEntry.ProtoReflect.Descriptor instead.
 func (*SpendEntry) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SpendEntry) GetOrigin() SpendOrigin {
@@ -3299,7 +3404,7 @@ type SpendValue struct {
 
 func (x *SpendValue) Reset() {
 	*x = SpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3416,7 @@ func (x *SpendValue) String() string {
 func (*SpendValue) ProtoMessage() {}
 
 func (x *SpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[33]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3429,7 @@ func (x *SpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendValue.ProtoReflect.Descriptor instead.
 func (*SpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SpendValue) GetUnits() uint64 {
@@ -3359,7 +3464,7 @@ type ShardPatient struct {
 
 func (x *ShardPatient) Reset() {
 	*x = ShardPatient{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3476,7 @@ func (x *ShardPatient) String() string {
 func (*ShardPatient) ProtoMessage() {}
 
 func (x *ShardPatient) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[34]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3489,7 @@ func (x *ShardPatient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPatient.ProtoReflect.Descriptor instead.
 func (*ShardPatient) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardPatient) GetTokenDigest() []byte {
@@ -3413,7 +3518,7 @@ type ConfirmPriorSpend struct {
 
 func (x *ConfirmPriorSpend) Reset() {
 	*x = ConfirmPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3530,7 @@ func (x *ConfirmPriorSpend) String() string {
 func (*ConfirmPriorSpend) ProtoMessage() {}
 
 func (x *ConfirmPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[35]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3543,7 @@ func (x *ConfirmPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmPriorSpend.ProtoReflect.Descriptor instead.
 func (*ConfirmPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ConfirmPriorSpend) GetHospital() string {
@@ -3480,7 +3585,7 @@ type MoveUnrestated struct {
 
 func (x *MoveUnrestated) Reset() {
 	*x = MoveUnrestated{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3597,7 @@ func (x *MoveUnrestated) String() string {
 func (*MoveUnrestated) ProtoMessage() {}
 
 func (x *MoveUnrestated) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[36]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3610,7 @@ func (x *MoveUnrestated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveUnrestated.ProtoReflect.Descriptor instead.
 func (*MoveUnrestated) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MoveUnrestated) GetTokenDigest() []byte {
@@ -3557,7 +3662,7 @@ type ClearUnrestated struct {
 
 func (x *ClearUnrestated) Reset() {
 	*x = ClearUnrestated{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3674,7 @@ func (x *ClearUnrestated) String() string {
 func (*ClearUnrestated) ProtoMessage() {}
 
 func (x *ClearUnrestated) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[37]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3687,7 @@ func (x *ClearUnrestated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearUnrestated.ProtoReflect.Descriptor instead.
 func (*ClearUnrestated) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClearUnrestated) GetLaterPolicyIds() []uint32 {
@@ -3616,7 +3721,7 @@ type CorrectPriorSpend struct {
 
 func (x *CorrectPriorSpend) Reset() {
 	*x = CorrectPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3733,7 @@ func (x *CorrectPriorSpend) String() string {
 func (*CorrectPriorSpend) ProtoMessage() {}
 
 func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[38]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3746,7 @@ func (x *CorrectPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorrectPriorSpend.ProtoReflect.Descriptor instead.
 func (*CorrectPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CorrectPriorSpend) GetPatient() *ShardPatient {
@@ -3696,7 +3801,7 @@ type MigratePriorSpend struct {
 
 func (x *MigratePriorSpend) Reset() {
 	*x = MigratePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3813,7 @@ func (x *MigratePriorSpend) String() string {
 func (*MigratePriorSpend) ProtoMessage() {}
 
 func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[39]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3826,7 @@ func (x *MigratePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigratePriorSpend.ProtoReflect.Descriptor instead.
 func (*MigratePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 type GetMigrationProgress struct {
@@ -3734,7 +3839,7 @@ type GetMigrationProgress struct {
 
 func (x *GetMigrationProgress) Reset() {
 	*x = GetMigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3851,7 @@ func (x *GetMigrationProgress) String() string {
 func (*GetMigrationProgress) ProtoMessage() {}
 
 func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[40]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3864,7 @@ func (x *GetMigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMigrationProgress.ProtoReflect.Descriptor instead.
 func (*GetMigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetMigrationProgress) GetFirstSlot() uint32 {
@@ -3792,7 +3897,7 @@ type MigrationProgress struct {
 
 func (x *MigrationProgress) Reset() {
 	*x = MigrationProgress{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3909,7 @@ func (x *MigrationProgress) String() string {
 func (*MigrationProgress) ProtoMessage() {}
 
 func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[41]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +3922,7 @@ func (x *MigrationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationProgress.ProtoReflect.Descriptor instead.
 func (*MigrationProgress) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MigrationProgress) GetRemainingSlotCount() uint32 {
@@ -3892,7 +3997,7 @@ type TokenPriorSpend struct {
 
 func (x *TokenPriorSpend) Reset() {
 	*x = TokenPriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4009,7 @@ func (x *TokenPriorSpend) String() string {
 func (*TokenPriorSpend) ProtoMessage() {}
 
 func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[42]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4022,7 @@ func (x *TokenPriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPriorSpend.ProtoReflect.Descriptor instead.
 func (*TokenPriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TokenPriorSpend) GetValues() []*PriorSpendValue {
@@ -3980,7 +4085,7 @@ type PriorSpendValue struct {
 
 func (x *PriorSpendValue) Reset() {
 	*x = PriorSpendValue{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4097,7 @@ func (x *PriorSpendValue) String() string {
 func (*PriorSpendValue) ProtoMessage() {}
 
 func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[43]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4110,7 @@ func (x *PriorSpendValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendValue.ProtoReflect.Descriptor instead.
 func (*PriorSpendValue) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PriorSpendValue) GetHospital() string {
@@ -4062,7 +4167,7 @@ type DeclarePriorSpend struct {
 
 func (x *DeclarePriorSpend) Reset() {
 	*x = DeclarePriorSpend{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4179,7 @@ func (x *DeclarePriorSpend) String() string {
 func (*DeclarePriorSpend) ProtoMessage() {}
 
 func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[44]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4192,7 @@ func (x *DeclarePriorSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePriorSpend.ProtoReflect.Descriptor instead.
 func (*DeclarePriorSpend) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeclarePriorSpend) GetHospital() string {
@@ -4168,7 +4273,7 @@ type OverlapSearch struct {
 
 func (x *OverlapSearch) Reset() {
 	*x = OverlapSearch{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4285,7 @@ func (x *OverlapSearch) String() string {
 func (*OverlapSearch) ProtoMessage() {}
 
 func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[45]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4298,7 @@ func (x *OverlapSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlapSearch.ProtoReflect.Descriptor instead.
 func (*OverlapSearch) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OverlapSearch) GetTokenCount() uint32 {
@@ -4261,7 +4366,7 @@ type PriorSpendDeclaration struct {
 
 func (x *PriorSpendDeclaration) Reset() {
 	*x = PriorSpendDeclaration{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4378,7 @@ func (x *PriorSpendDeclaration) String() string {
 func (*PriorSpendDeclaration) ProtoMessage() {}
 
 func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[46]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4391,7 @@ func (x *PriorSpendDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriorSpendDeclaration.ProtoReflect.Descriptor instead.
 func (*PriorSpendDeclaration) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PriorSpendDeclaration) GetHospital() string {
@@ -4327,7 +4432,7 @@ type GetPatientPolicies struct {
 
 func (x *GetPatientPolicies) Reset() {
 	*x = GetPatientPolicies{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4444,7 @@ func (x *GetPatientPolicies) String() string {
 func (*GetPatientPolicies) ProtoMessage() {}
 
 func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[47]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4457,7 @@ func (x *GetPatientPolicies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPatientPolicies.ProtoReflect.Descriptor instead.
 func (*GetPatientPolicies) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetPatientPolicies) GetHospital() string {
@@ -4379,7 +4484,7 @@ type ListHospitalBudgets struct {
 
 func (x *ListHospitalBudgets) Reset() {
 	*x = ListHospitalBudgets{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4496,7 @@ func (x *ListHospitalBudgets) String() string {
 func (*ListHospitalBudgets) ProtoMessage() {}
 
 func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[48]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4509,7 @@ func (x *ListHospitalBudgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHospitalBudgets.ProtoReflect.Descriptor instead.
 func (*ListHospitalBudgets) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListHospitalBudgets) GetHospital() string {
@@ -4442,7 +4547,7 @@ type MergeState struct {
 
 func (x *MergeState) Reset() {
 	*x = MergeState{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4454,7 +4559,7 @@ func (x *MergeState) String() string {
 func (*MergeState) ProtoMessage() {}
 
 func (x *MergeState) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[49]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4467,7 +4572,7 @@ func (x *MergeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeState.ProtoReflect.Descriptor instead.
 func (*MergeState) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MergeState) GetTokenCount() uint32 {
@@ -4544,7 +4649,7 @@ type UpdateMerge struct {
 
 func (x *UpdateMerge) Reset() {
 	*x = UpdateMerge{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4661,7 @@ func (x *UpdateMerge) String() string {
 func (*UpdateMerge) ProtoMessage() {}
 
 func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[50]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4674,7 @@ func (x *UpdateMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMerge.ProtoReflect.Descriptor instead.
 func (*UpdateMerge) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UpdateMerge) GetTokenDigest() []byte {
@@ -4648,7 +4753,7 @@ type WithdrawPatients struct {
 
 func (x *WithdrawPatients) Reset() {
 	*x = WithdrawPatients{}
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[51]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4660,7 +4765,7 @@ func (x *WithdrawPatients) String() string {
 func (*WithdrawPatients) ProtoMessage() {}
 
 func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
-	mi := &file_pomona_state_v1_shard_proto_msgTypes[51]
+	mi := &file_pomona_state_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4673,7 +4778,7 @@ func (x *WithdrawPatients) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawPatients.ProtoReflect.Descriptor instead.
 func (*WithdrawPatients) Descriptor() ([]byte, []int) {
-	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_pomona_state_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WithdrawPatients) GetHospital() string {
@@ -4718,7 +4823,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fmove_unrestated\x188 \x01(\v2\x1f.pomona.state.v1.MoveUnrestatedH\x00R\x0emoveUnrestated\x12M\n" +
 	"\x10clear_unrestated\x189 \x01(\v2 .pomona.state.v1.ClearUnrestatedH\x00R\x0fclearUnrestated\x12D\n" +
 	"\rreserve_batch\x18< \x01(\v2\x1d.pomona.state.v1.ReserveBatchH\x00R\freserveBatchB\v\n" +
-	"\toperation\"\x93\t\n" +
+	"\toperation\"\xa6\n" +
+	"\n" +
 	"\n" +
 	"ShardQuery\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x18.pomona.state.v1.ResolveH\x00R\aresolve\x12>\n" +
@@ -4736,8 +4842,10 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x0fget_prior_spend\x182 \x01(\v2\x1d.pomona.state.v1.ShardPatientH\x00R\rgetPriorSpend\x12b\n" +
 	"\x18list_prior_spend_reviews\x183 \x01(\v2'.pomona.v1.ListPriorSpendReviewsRequestH\x00R\x15listPriorSpendReviews\x12]\n" +
 	"\x16get_migration_progress\x184 \x01(\v2%.pomona.state.v1.GetMigrationProgressH\x00R\x14getMigrationProgress\x12)\n" +
-	"\x0fcount_withdrawn\x18Z \x01(\fH\x00R\x0ecountWithdrawnB\v\n" +
-	"\toperation\"\xdd\f\n" +
+	"\x0fcount_withdrawn\x18Z \x01(\fH\x00R\x0ecountWithdrawn\x12E\n" +
+	"\x11find_erased_holds\x18[ \x01(\v2\x17.pomona.state.v1.SettleH\x00R\x0ffindErasedHolds\x12J\n" +
+	"\x0fdescribe_charge\x18\\ \x01(\v2\x1f.pomona.state.v1.DescribeChargeH\x00R\x0edescribeChargeB\v\n" +
+	"\toperation\"\xd0\r\n" +
 	"\vShardResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.pomona.v1.ErrorR\x05error\x12A\n" +
 	"\n" +
@@ -4770,7 +4878,9 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"priorSpend\x12X\n" +
 	"\x13prior_spend_reviews\x188 \x01(\v2(.pomona.v1.ListPriorSpendReviewsResponseR\x11priorSpendReviews\x12Q\n" +
 	"\x12migration_progress\x189 \x01(\v2\".pomona.state.v1.MigrationProgressR\x11migrationProgress\x12-\n" +
-	"\x12restated_positions\x18: \x03(\rR\x11restatedPositions\x12'\n" +
+	"\x12restated_positions\x18: \x03(\rR\x11restatedPositions\x12)\n" +
+	"\x10erased_sequences\x18] \x03(\x04R\x0ferasedSequences\x12F\n" +
+	"\fdeclarations\x18^ \x03(\v2\".pomona.state.v1.DeclarePriorSpendR\fdeclarations\x12'\n" +
 	"\x0fexhausted_count\x18Z \x01(\x04R\x0eexhaustedCount\x12\x1d\n" +
 	"\n" +
 	"held_count\x18[ \x01(\x04R\theldCount\x12'\n" +
@@ -4848,7 +4958,11 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\x03 \x03(\v2\x1e.pomona.state.v1.ShardDecisionR\tdecisions\x12%\n" +
 	"\x0efloor_sequence\x18\x04 \x01(\x04R\rfloorSequence\x120\n" +
 	"\x11archived_position\x18\x05 \x01(\x04H\x00R\x10archivedPosition\x88\x01\x01B\x14\n" +
-	"\x12_archived_position\"\x95\x01\n" +
+	"\x12_archived_position\"X\n" +
+	"\x0eDescribeCharge\x12'\n" +
+	"\x0fpatient_indexes\x18\x01 \x03(\rR\x0epatientIndexes\x12\x1d\n" +
+	"\n" +
+	"cost_units\x18\x02 \x03(\x04R\tcostUnits\"\x95\x01\n" +
 	"\x11ChargedKeysRecord\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12\x1c\n" +
@@ -5115,7 +5229,7 @@ func file_pomona_state_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_pomona_state_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_pomona_state_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(SpendOrigin)(0),                         // 0: pomona.state.v1.SpendOrigin
 	(*ShardCommand)(nil),                     // 1: pomona.state.v1.ShardCommand
@@ -5131,63 +5245,64 @@ var file_pomona_state_v1_shard_proto_goTypes = []any{
 	(*ReserveBatch)(nil),                     // 11: pomona.state.v1.ReserveBatch
 	(*BatchException)(nil),                   // 12: pomona.state.v1.BatchException
 	(*Settle)(nil),                           // 13: pomona.state.v1.Settle
-	(*ChargedKeysRecord)(nil),                // 14: pomona.state.v1.ChargedKeysRecord
-	(*ShardDecision)(nil),                    // 15: pomona.state.v1.ShardDecision
-	(*Resolve)(nil),                          // 16: pomona.state.v1.Resolve
-	(*GetBalance)(nil),                       // 17: pomona.state.v1.GetBalance
-	(*Balance)(nil),                          // 18: pomona.state.v1.Balance
-	(*GetStudySpends)(nil),                   // 19: pomona.state.v1.GetStudySpends
-	(*PatientHold)(nil),                      // 20: pomona.state.v1.PatientHold
-	(*GetShardStatistics)(nil),               // 21: pomona.state.v1.GetShardStatistics
-	(*ShardStatistics)(nil),                  // 22: pomona.state.v1.ShardStatistics
-	(*ShardRecord)(nil),                      // 23: pomona.state.v1.ShardRecord
-	(*RecentEnrollment)(nil),                 // 24: pomona.state.v1.RecentEnrollment
-	(*DecisionCursorRecord)(nil),             // 25: pomona.state.v1.DecisionCursorRecord
-	(*HospitalRecord)(nil),                   // 26: pomona.state.v1.HospitalRecord
-	(*ChargingStudyRecord)(nil),              // 27: pomona.state.v1.ChargingStudyRecord
-	(*DeltaChargeRecord)(nil),                // 28: pomona.state.v1.DeltaChargeRecord
-	(*ChargePageRecord)(nil),                 // 29: pomona.state.v1.ChargePageRecord
-	(*RecentChargeRecord)(nil),               // 30: pomona.state.v1.RecentChargeRecord
-	(*PriorSpendRecord)(nil),                 // 31: pomona.state.v1.PriorSpendRecord
-	(*SpendEntrySet)(nil),                    // 32: pomona.state.v1.SpendEntrySet
-	(*SpendEntry)(nil),                       // 33: pomona.state.v1.SpendEntry
-	(*SpendValue)(nil),                       // 34: pomona.state.v1.SpendValue
-	(*ShardPatient)(nil),                     // 35: pomona.state.v1.ShardPatient
-	(*ConfirmPriorSpend)(nil),                // 36: pomona.state.v1.ConfirmPriorSpend
-	(*MoveUnrestated)(nil),                   // 37: pomona.state.v1.MoveUnrestated
-	(*ClearUnrestated)(nil),                  // 38: pomona.state.v1.ClearUnrestated
-	(*CorrectPriorSpend)(nil),                // 39: pomona.state.v1.CorrectPriorSpend
-	(*MigratePriorSpend)(nil),                // 40: pomona.state.v1.MigratePriorSpend
-	(*GetMigrationProgress)(nil),             // 41: pomona.state.v1.GetMigrationProgress
-	(*MigrationProgress)(nil),                // 42: pomona.state.v1.MigrationProgress
-	(*TokenPriorSpend)(nil),                  // 43: pomona.state.v1.TokenPriorSpend
-	(*PriorSpendValue)(nil),                  // 44: pomona.state.v1.PriorSpendValue
-	(*DeclarePriorSpend)(nil),                // 45: pomona.state.v1.DeclarePriorSpend
-	(*OverlapSearch)(nil),                    // 46: pomona.state.v1.OverlapSearch
-	(*PriorSpendDeclaration)(nil),            // 47: pomona.state.v1.PriorSpendDeclaration
-	(*GetPatientPolicies)(nil),               // 48: pomona.state.v1.GetPatientPolicies
-	(*ListHospitalBudgets)(nil),              // 49: pomona.state.v1.ListHospitalBudgets
-	(*MergeState)(nil),                       // 50: pomona.state.v1.MergeState
-	(*UpdateMerge)(nil),                      // 51: pomona.state.v1.UpdateMerge
-	(*WithdrawPatients)(nil),                 // 52: pomona.state.v1.WithdrawPatients
-	(*RestoreShard)(nil),                     // 53: pomona.state.v1.RestoreShard
-	(*v1.ListBudgetsRequest)(nil),            // 54: pomona.v1.ListBudgetsRequest
-	(*v1.GetEnrollmentRequest)(nil),          // 55: pomona.v1.GetEnrollmentRequest
-	(*v1.GetAllowanceHistogramRequest)(nil),  // 56: pomona.v1.GetAllowanceHistogramRequest
-	(*v1.ListPriorSpendReviewsRequest)(nil),  // 57: pomona.v1.ListPriorSpendReviewsRequest
-	(*v1.Error)(nil),                         // 58: pomona.v1.Error
-	(*v1.EnrollPatientsResponse)(nil),        // 59: pomona.v1.EnrollPatientsResponse
-	(*v1.ResolvePatientsResponse)(nil),       // 60: pomona.v1.ResolvePatientsResponse
-	(*v1.ListBudgetsResponse)(nil),           // 61: pomona.v1.ListBudgetsResponse
-	(*v1.GetEnrollmentResponse)(nil),         // 62: pomona.v1.GetEnrollmentResponse
-	(*v1.GetAllowanceHistogramResponse)(nil), // 63: pomona.v1.GetAllowanceHistogramResponse
-	(*v1.ListAccessRecordsResponse)(nil),     // 64: pomona.v1.ListAccessRecordsResponse
-	(*v1.GetPatientPoliciesResponse)(nil),    // 65: pomona.v1.GetPatientPoliciesResponse
-	(*v1.ListHospitalBudgetsResponse)(nil),   // 66: pomona.v1.ListHospitalBudgetsResponse
-	(*v1.PersonPriorSpend)(nil),              // 67: pomona.v1.PersonPriorSpend
-	(*v1.ListPriorSpendReviewsResponse)(nil), // 68: pomona.v1.ListPriorSpendReviewsResponse
-	(*v1.Policy)(nil),                        // 69: pomona.v1.Policy
-	(*v1.Statement)(nil),                     // 70: pomona.v1.Statement
+	(*DescribeCharge)(nil),                   // 14: pomona.state.v1.DescribeCharge
+	(*ChargedKeysRecord)(nil),                // 15: pomona.state.v1.ChargedKeysRecord
+	(*ShardDecision)(nil),                    // 16: pomona.state.v1.ShardDecision
+	(*Resolve)(nil),                          // 17: pomona.state.v1.Resolve
+	(*GetBalance)(nil),                       // 18: pomona.state.v1.GetBalance
+	(*Balance)(nil),                          // 19: pomona.state.v1.Balance
+	(*GetStudySpends)(nil),                   // 20: pomona.state.v1.GetStudySpends
+	(*PatientHold)(nil),                      // 21: pomona.state.v1.PatientHold
+	(*GetShardStatistics)(nil),               // 22: pomona.state.v1.GetShardStatistics
+	(*ShardStatistics)(nil),                  // 23: pomona.state.v1.ShardStatistics
+	(*ShardRecord)(nil),                      // 24: pomona.state.v1.ShardRecord
+	(*RecentEnrollment)(nil),                 // 25: pomona.state.v1.RecentEnrollment
+	(*DecisionCursorRecord)(nil),             // 26: pomona.state.v1.DecisionCursorRecord
+	(*HospitalRecord)(nil),                   // 27: pomona.state.v1.HospitalRecord
+	(*ChargingStudyRecord)(nil),              // 28: pomona.state.v1.ChargingStudyRecord
+	(*DeltaChargeRecord)(nil),                // 29: pomona.state.v1.DeltaChargeRecord
+	(*ChargePageRecord)(nil),                 // 30: pomona.state.v1.ChargePageRecord
+	(*RecentChargeRecord)(nil),               // 31: pomona.state.v1.RecentChargeRecord
+	(*PriorSpendRecord)(nil),                 // 32: pomona.state.v1.PriorSpendRecord
+	(*SpendEntrySet)(nil),                    // 33: pomona.state.v1.SpendEntrySet
+	(*SpendEntry)(nil),                       // 34: pomona.state.v1.SpendEntry
+	(*SpendValue)(nil),                       // 35: pomona.state.v1.SpendValue
+	(*ShardPatient)(nil),                     // 36: pomona.state.v1.ShardPatient
+	(*ConfirmPriorSpend)(nil),                // 37: pomona.state.v1.ConfirmPriorSpend
+	(*MoveUnrestated)(nil),                   // 38: pomona.state.v1.MoveUnrestated
+	(*ClearUnrestated)(nil),                  // 39: pomona.state.v1.ClearUnrestated
+	(*CorrectPriorSpend)(nil),                // 40: pomona.state.v1.CorrectPriorSpend
+	(*MigratePriorSpend)(nil),                // 41: pomona.state.v1.MigratePriorSpend
+	(*GetMigrationProgress)(nil),             // 42: pomona.state.v1.GetMigrationProgress
+	(*MigrationProgress)(nil),                // 43: pomona.state.v1.MigrationProgress
+	(*TokenPriorSpend)(nil),                  // 44: pomona.state.v1.TokenPriorSpend
+	(*PriorSpendValue)(nil),                  // 45: pomona.state.v1.PriorSpendValue
+	(*DeclarePriorSpend)(nil),                // 46: pomona.state.v1.DeclarePriorSpend
+	(*OverlapSearch)(nil),                    // 47: pomona.state.v1.OverlapSearch
+	(*PriorSpendDeclaration)(nil),            // 48: pomona.state.v1.PriorSpendDeclaration
+	(*GetPatientPolicies)(nil),               // 49: pomona.state.v1.GetPatientPolicies
+	(*ListHospitalBudgets)(nil),              // 50: pomona.state.v1.ListHospitalBudgets
+	(*MergeState)(nil),                       // 51: pomona.state.v1.MergeState
+	(*UpdateMerge)(nil),                      // 52: pomona.state.v1.UpdateMerge
+	(*WithdrawPatients)(nil),                 // 53: pomona.state.v1.WithdrawPatients
+	(*RestoreShard)(nil),                     // 54: pomona.state.v1.RestoreShard
+	(*v1.ListBudgetsRequest)(nil),            // 55: pomona.v1.ListBudgetsRequest
+	(*v1.GetEnrollmentRequest)(nil),          // 56: pomona.v1.GetEnrollmentRequest
+	(*v1.GetAllowanceHistogramRequest)(nil),  // 57: pomona.v1.GetAllowanceHistogramRequest
+	(*v1.ListPriorSpendReviewsRequest)(nil),  // 58: pomona.v1.ListPriorSpendReviewsRequest
+	(*v1.Error)(nil),                         // 59: pomona.v1.Error
+	(*v1.EnrollPatientsResponse)(nil),        // 60: pomona.v1.EnrollPatientsResponse
+	(*v1.ResolvePatientsResponse)(nil),       // 61: pomona.v1.ResolvePatientsResponse
+	(*v1.ListBudgetsResponse)(nil),           // 62: pomona.v1.ListBudgetsResponse
+	(*v1.GetEnrollmentResponse)(nil),         // 63: pomona.v1.GetEnrollmentResponse
+	(*v1.GetAllowanceHistogramResponse)(nil), // 64: pomona.v1.GetAllowanceHistogramResponse
+	(*v1.ListAccessRecordsResponse)(nil),     // 65: pomona.v1.ListAccessRecordsResponse
+	(*v1.GetPatientPoliciesResponse)(nil),    // 66: pomona.v1.GetPatientPoliciesResponse
+	(*v1.ListHospitalBudgetsResponse)(nil),   // 67: pomona.v1.ListHospitalBudgetsResponse
+	(*v1.PersonPriorSpend)(nil),              // 68: pomona.v1.PersonPriorSpend
+	(*v1.ListPriorSpendReviewsResponse)(nil), // 69: pomona.v1.ListPriorSpendReviewsResponse
+	(*v1.Policy)(nil),                        // 70: pomona.v1.Policy
+	(*v1.Statement)(nil),                     // 71: pomona.v1.Statement
 }
 var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	4,  // 0: pomona.state.v1.ShardCommand.enroll:type_name -> pomona.state.v1.Enroll
@@ -5195,91 +5310,94 @@ var file_pomona_state_v1_shard_proto_depIdxs = []int32{
 	10, // 2: pomona.state.v1.ShardCommand.reserve:type_name -> pomona.state.v1.Reserve
 	13, // 3: pomona.state.v1.ShardCommand.settle:type_name -> pomona.state.v1.Settle
 	7,  // 4: pomona.state.v1.ShardCommand.record_statement_read:type_name -> pomona.state.v1.RecordStatementRead
-	51, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
-	52, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
-	45, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
-	53, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
-	39, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
-	40, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
-	36, // 11: pomona.state.v1.ShardCommand.confirm_prior_spend:type_name -> pomona.state.v1.ConfirmPriorSpend
-	37, // 12: pomona.state.v1.ShardCommand.move_unrestated:type_name -> pomona.state.v1.MoveUnrestated
-	38, // 13: pomona.state.v1.ShardCommand.clear_unrestated:type_name -> pomona.state.v1.ClearUnrestated
+	52, // 5: pomona.state.v1.ShardCommand.update_merge:type_name -> pomona.state.v1.UpdateMerge
+	53, // 6: pomona.state.v1.ShardCommand.withdraw_patients:type_name -> pomona.state.v1.WithdrawPatients
+	46, // 7: pomona.state.v1.ShardCommand.declare_prior_spend:type_name -> pomona.state.v1.DeclarePriorSpend
+	54, // 8: pomona.state.v1.ShardCommand.restore_shard:type_name -> pomona.state.v1.RestoreShard
+	40, // 9: pomona.state.v1.ShardCommand.correct_prior_spend:type_name -> pomona.state.v1.CorrectPriorSpend
+	41, // 10: pomona.state.v1.ShardCommand.migrate_prior_spend:type_name -> pomona.state.v1.MigratePriorSpend
+	37, // 11: pomona.state.v1.ShardCommand.confirm_prior_spend:type_name -> pomona.state.v1.ConfirmPriorSpend
+	38, // 12: pomona.state.v1.ShardCommand.move_unrestated:type_name -> pomona.state.v1.MoveUnrestated
+	39, // 13: pomona.state.v1.ShardCommand.clear_unrestated:type_name -> pomona.state.v1.ClearUnrestated
 	11, // 14: pomona.state.v1.ShardCommand.reserve_batch:type_name -> pomona.state.v1.ReserveBatch
-	16, // 15: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
-	17, // 16: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
-	54, // 17: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
-	48, // 18: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
-	49, // 19: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
-	55, // 20: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
-	21, // 21: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
-	56, // 22: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
+	17, // 15: pomona.state.v1.ShardQuery.resolve:type_name -> pomona.state.v1.Resolve
+	18, // 16: pomona.state.v1.ShardQuery.get_balance:type_name -> pomona.state.v1.GetBalance
+	55, // 17: pomona.state.v1.ShardQuery.list_budgets:type_name -> pomona.v1.ListBudgetsRequest
+	49, // 18: pomona.state.v1.ShardQuery.get_patient_policies:type_name -> pomona.state.v1.GetPatientPolicies
+	50, // 19: pomona.state.v1.ShardQuery.list_hospital_budgets:type_name -> pomona.state.v1.ListHospitalBudgets
+	56, // 20: pomona.state.v1.ShardQuery.get_enrollment:type_name -> pomona.v1.GetEnrollmentRequest
+	22, // 21: pomona.state.v1.ShardQuery.get_statistics:type_name -> pomona.state.v1.GetShardStatistics
+	57, // 22: pomona.state.v1.ShardQuery.get_allowance_histogram:type_name -> pomona.v1.GetAllowanceHistogramRequest
 	8,  // 23: pomona.state.v1.ShardQuery.list_access_records:type_name -> pomona.state.v1.ListAccessRecords
 	9,  // 24: pomona.state.v1.ShardQuery.get_hold:type_name -> pomona.state.v1.HoldID
-	19, // 25: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
-	35, // 26: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
-	57, // 27: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
-	41, // 28: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
-	58, // 29: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
-	59, // 30: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
-	60, // 31: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
-	18, // 32: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
-	61, // 33: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
-	62, // 34: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
-	22, // 35: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
-	63, // 36: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
-	64, // 37: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
-	65, // 38: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
-	66, // 39: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
-	67, // 40: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
-	68, // 41: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
-	42, // 42: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
-	12, // 43: pomona.state.v1.ShardResult.batch_exceptions:type_name -> pomona.state.v1.BatchException
-	69, // 44: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
-	6,  // 45: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
-	6,  // 46: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
-	6,  // 47: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
-	35, // 48: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
-	9,  // 49: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
-	10, // 50: pomona.state.v1.ReserveBatch.terms:type_name -> pomona.state.v1.Reserve
-	58, // 51: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
-	15, // 52: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
-	69, // 53: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
-	20, // 54: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
-	70, // 55: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
-	27, // 56: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	50, // 57: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
-	43, // 58: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	32, // 59: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	46, // 60: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	27, // 61: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
-	9,  // 62: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
-	69, // 63: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
-	24, // 64: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
-	28, // 65: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
-	32, // 66: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
-	47, // 67: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
-	43, // 68: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
-	46, // 69: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	44, // 70: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
-	50, // 71: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
-	33, // 72: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
-	0,  // 73: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
-	34, // 74: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
-	6,  // 75: pomona.state.v1.ConfirmPriorSpend.caller:type_name -> pomona.state.v1.Caller
-	35, // 76: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
-	6,  // 77: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
-	44, // 78: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
-	43, // 79: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
-	50, // 80: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
-	6,  // 81: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
-	46, // 82: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
-	32, // 83: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
-	6,  // 84: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	20, // 25: pomona.state.v1.ShardQuery.get_study_spends:type_name -> pomona.state.v1.GetStudySpends
+	36, // 26: pomona.state.v1.ShardQuery.get_prior_spend:type_name -> pomona.state.v1.ShardPatient
+	58, // 27: pomona.state.v1.ShardQuery.list_prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsRequest
+	42, // 28: pomona.state.v1.ShardQuery.get_migration_progress:type_name -> pomona.state.v1.GetMigrationProgress
+	13, // 29: pomona.state.v1.ShardQuery.find_erased_holds:type_name -> pomona.state.v1.Settle
+	14, // 30: pomona.state.v1.ShardQuery.describe_charge:type_name -> pomona.state.v1.DescribeCharge
+	59, // 31: pomona.state.v1.ShardResult.error:type_name -> pomona.v1.Error
+	60, // 32: pomona.state.v1.ShardResult.enrollment:type_name -> pomona.v1.EnrollPatientsResponse
+	61, // 33: pomona.state.v1.ShardResult.resolution:type_name -> pomona.v1.ResolvePatientsResponse
+	19, // 34: pomona.state.v1.ShardResult.balance:type_name -> pomona.state.v1.Balance
+	62, // 35: pomona.state.v1.ShardResult.budgets:type_name -> pomona.v1.ListBudgetsResponse
+	63, // 36: pomona.state.v1.ShardResult.enrolled_patients:type_name -> pomona.v1.GetEnrollmentResponse
+	23, // 37: pomona.state.v1.ShardResult.statistics:type_name -> pomona.state.v1.ShardStatistics
+	64, // 38: pomona.state.v1.ShardResult.allowance_histograms:type_name -> pomona.v1.GetAllowanceHistogramResponse
+	65, // 39: pomona.state.v1.ShardResult.access_records:type_name -> pomona.v1.ListAccessRecordsResponse
+	66, // 40: pomona.state.v1.ShardResult.patient_policies:type_name -> pomona.v1.GetPatientPoliciesResponse
+	67, // 41: pomona.state.v1.ShardResult.hospital_budgets:type_name -> pomona.v1.ListHospitalBudgetsResponse
+	68, // 42: pomona.state.v1.ShardResult.prior_spend:type_name -> pomona.v1.PersonPriorSpend
+	69, // 43: pomona.state.v1.ShardResult.prior_spend_reviews:type_name -> pomona.v1.ListPriorSpendReviewsResponse
+	43, // 44: pomona.state.v1.ShardResult.migration_progress:type_name -> pomona.state.v1.MigrationProgress
+	46, // 45: pomona.state.v1.ShardResult.declarations:type_name -> pomona.state.v1.DeclarePriorSpend
+	12, // 46: pomona.state.v1.ShardResult.batch_exceptions:type_name -> pomona.state.v1.BatchException
+	70, // 47: pomona.state.v1.Enroll.policy:type_name -> pomona.v1.Policy
+	6,  // 48: pomona.state.v1.Enroll.caller:type_name -> pomona.state.v1.Caller
+	6,  // 49: pomona.state.v1.WithdrawConsent.caller:type_name -> pomona.state.v1.Caller
+	6,  // 50: pomona.state.v1.RecordStatementRead.caller:type_name -> pomona.state.v1.Caller
+	36, // 51: pomona.state.v1.RecordStatementRead.person:type_name -> pomona.state.v1.ShardPatient
+	9,  // 52: pomona.state.v1.Reserve.id:type_name -> pomona.state.v1.HoldID
+	10, // 53: pomona.state.v1.ReserveBatch.terms:type_name -> pomona.state.v1.Reserve
+	59, // 54: pomona.state.v1.BatchException.error:type_name -> pomona.v1.Error
+	16, // 55: pomona.state.v1.Settle.decisions:type_name -> pomona.state.v1.ShardDecision
+	70, // 56: pomona.state.v1.Balance.policy:type_name -> pomona.v1.Policy
+	21, // 57: pomona.state.v1.Balance.holds:type_name -> pomona.state.v1.PatientHold
+	71, // 58: pomona.state.v1.Balance.statement:type_name -> pomona.v1.Statement
+	28, // 59: pomona.state.v1.Balance.unread_studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	51, // 60: pomona.state.v1.Balance.merge:type_name -> pomona.state.v1.MergeState
+	44, // 61: pomona.state.v1.Balance.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	33, // 62: pomona.state.v1.Balance.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	47, // 63: pomona.state.v1.Balance.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	28, // 64: pomona.state.v1.GetStudySpends.studies:type_name -> pomona.state.v1.ChargingStudyRecord
+	9,  // 65: pomona.state.v1.PatientHold.id:type_name -> pomona.state.v1.HoldID
+	70, // 66: pomona.state.v1.ShardRecord.policies:type_name -> pomona.v1.Policy
+	25, // 67: pomona.state.v1.ShardRecord.recent_enrollments:type_name -> pomona.state.v1.RecentEnrollment
+	29, // 68: pomona.state.v1.ChargePageRecord.rounds:type_name -> pomona.state.v1.DeltaChargeRecord
+	33, // 69: pomona.state.v1.PriorSpendRecord.spend_entries:type_name -> pomona.state.v1.SpendEntrySet
+	48, // 70: pomona.state.v1.PriorSpendRecord.declarations:type_name -> pomona.state.v1.PriorSpendDeclaration
+	44, // 71: pomona.state.v1.PriorSpendRecord.prior_spend:type_name -> pomona.state.v1.TokenPriorSpend
+	47, // 72: pomona.state.v1.PriorSpendRecord.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	45, // 73: pomona.state.v1.PriorSpendRecord.values_after_merge:type_name -> pomona.state.v1.PriorSpendValue
+	51, // 74: pomona.state.v1.PriorSpendRecord.merge:type_name -> pomona.state.v1.MergeState
+	34, // 75: pomona.state.v1.SpendEntrySet.entries:type_name -> pomona.state.v1.SpendEntry
+	0,  // 76: pomona.state.v1.SpendEntry.origin:type_name -> pomona.state.v1.SpendOrigin
+	35, // 77: pomona.state.v1.SpendEntry.values:type_name -> pomona.state.v1.SpendValue
+	6,  // 78: pomona.state.v1.ConfirmPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	36, // 79: pomona.state.v1.CorrectPriorSpend.patient:type_name -> pomona.state.v1.ShardPatient
+	6,  // 80: pomona.state.v1.CorrectPriorSpend.caller:type_name -> pomona.state.v1.Caller
+	45, // 81: pomona.state.v1.TokenPriorSpend.values:type_name -> pomona.state.v1.PriorSpendValue
+	44, // 82: pomona.state.v1.MergeState.duplicates:type_name -> pomona.state.v1.TokenPriorSpend
+	51, // 83: pomona.state.v1.UpdateMerge.state:type_name -> pomona.state.v1.MergeState
+	6,  // 84: pomona.state.v1.UpdateMerge.caller:type_name -> pomona.state.v1.Caller
+	47, // 85: pomona.state.v1.UpdateMerge.overlap_search:type_name -> pomona.state.v1.OverlapSearch
+	33, // 86: pomona.state.v1.UpdateMerge.duplicate_entries:type_name -> pomona.state.v1.SpendEntrySet
+	6,  // 87: pomona.state.v1.WithdrawPatients.caller:type_name -> pomona.state.v1.Caller
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_pomona_state_v1_shard_proto_init() }
@@ -5321,6 +5439,8 @@ func file_pomona_state_v1_shard_proto_init() {
 		(*ShardQuery_ListPriorSpendReviews)(nil),
 		(*ShardQuery_GetMigrationProgress)(nil),
 		(*ShardQuery_CountWithdrawn)(nil),
+		(*ShardQuery_FindErasedHolds)(nil),
+		(*ShardQuery_DescribeCharge)(nil),
 	}
 	file_pomona_state_v1_shard_proto_msgTypes[7].OneofWrappers = []any{}
 	file_pomona_state_v1_shard_proto_msgTypes[12].OneofWrappers = []any{}
@@ -5330,7 +5450,7 @@ func file_pomona_state_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pomona_state_v1_shard_proto_rawDesc), len(file_pomona_state_v1_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,6 +60,7 @@ func (shard *Shard) recordRestoredPatients(lostPatients []LostPatient) {
 func (shard *Shard) EnterVersion(previous, version uint32) {
 	if previous < clusterversion.Fifth && version >= clusterversion.Fifth {
 		shard.findUnrestatedEnrollments()
+		shard.chargeTruncatedBounds()
 	}
 }
 

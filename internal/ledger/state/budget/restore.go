@@ -69,6 +69,27 @@ func (shard *Shard) chargeBound(slot uint32, units uint64) {
 	shard.chargeGap(slot, units)
 }
 
+// chargeTruncatedBounds completes the restores of version 4, which charged a bound only as far as the balance went, and left a
+// single value in place. That shows in a balance of exactly zero. What they left uncharged is unknown, so the whole bound
+// displaces the value, which changes nothing until a correction lowers it.
+func (shard *Shard) chargeTruncatedBounds() {
+	var unitsByPolicy [MaxPolicyCount]uint64
+	for _, gap := range shard.readGaps() {
+		// An earlier version's restore stored its bound without retired slots, and its gap had no corrections.
+		if gap.RetiredSlotCount > 0 && len(gap.UnitsByPolicy) > 0 {
+			for id := range unitsByPolicy {
+				unitsByPolicy[id] = accounting.AddUnits(unitsByPolicy[id], gap.UnitsByPolicy[min(id, len(gap.UnitsByPolicy)-1)])
+			}
+		}
+	}
+	for slot := range shard.iteratePatientSlots {
+		index, units := patient.MakeIndex(shard.id, slot), unitsByPolicy[shard.policyIDs[slot]]
+		if units > 0 && shard.priorSpendUnits[slot] > 0 && shard.isMigrated(index) && !shard.itemized.Contains(index) && shard.readBalance(index) == 0 {
+			shard.chargeBound(slot, units)
+		}
+	}
+}
+
 // computeGapUnits returns what all restores charge to a new patient of policy.
 func (shard *Shard) computeGapUnits(policy *pomonav1.Policy) (units uint64, isRestored bool) {
 	gaps := shard.readGaps()

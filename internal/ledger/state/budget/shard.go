@@ -202,6 +202,10 @@ func (shard *Shard) answerQuery(query *statev1.ShardQuery) *statev1.ShardResult 
 		return shard.getMigrationProgress(operation.GetMigrationProgress)
 	case *statev1.ShardQuery_CountWithdrawn:
 		return shard.countWithdrawn(operation.CountWithdrawn)
+	case *statev1.ShardQuery_FindErasedHolds:
+		return shard.findErasedHolds(operation.FindErasedHolds)
+	case *statev1.ShardQuery_DescribeCharge:
+		return shard.describeCharge(operation.DescribeCharge)
 	case *statev1.ShardQuery_GetHold:
 		return shard.getHold(operation.GetHold)
 	case *statev1.ShardQuery_ListBudgets:

@@ -73,6 +73,9 @@ var resultsBySource = map[string]string{
 	"year(min(admitted, '2030-06-01'))":     "number 2030 2029 NaN",
 	"'a\u0308' == '\u00e4'":                 "boolean 1 1 1",
 	"'\u00e4\u00e4' == '//' ? '/*' : `a//`": "text a// a// a//",
+	"(age > 7) ?? false":                    "boolean 1 0 0",
+	"1 + max(-1, age ?? -2)":                "number 71 1 0",
+	"died == 1 ? 5 : age ?? 7":              "number 5 0 NaN",
 	"'a'":                                   "text a a a",
 	"1 in [1]":                              "boolean 1 1 1",
 }
@@ -111,6 +114,8 @@ func TestInvalidExpressionsNameTheCause(t *testing.T) {
 	for source, expected := range map[string]string{
 		"age // 10":                            "write floor(a / b)",
 		"'\u00e4\u00e4' == code /* or died */": "has a comment",
+		"age > 7 ?? false":                     "?? follows another operator",
+		"abs(1 / age ?? 0)":                    "?? follows another operator",
 		"age = 65":                             "at character 5",
 		"age > 65 AND died":                    "write conditions as in",
 		"":                                     "unexpected token EOF",

@@ -60,8 +60,8 @@ func ParseExpression(source string) (*Expression, error) {
 	if HasControlCharacter(source) {
 		return nil, fmt.Errorf("%.200q has a control character, expected printable text and line ends", source)
 	}
-	if hasComment(source) {
-		return nil, fmt.Errorf("%.200q has a comment, which starts with // or /*; write floor(a / b) for a division that rounds down", source)
+	if err := checkTokens(source); err != nil {
+		return nil, fmt.Errorf("%.200q: %w", source, err)
 	}
 	tree, err := parser.Parse(source)
 	if syntaxError, isSyntaxError := errors.AsType[*file.Error](err); isSyntaxError {
@@ -80,16 +80,30 @@ func ParseExpression(source string) (*Expression, error) {
 	return expression, nil
 }
 
-// hasComment reports whether the library would skip a part of source. The parser reports the lexer's errors.
-func hasComment(source string) bool {
-	tokens, err := lexer.Lex(file.NewSource(source))
-	characters := []rune(source)
+// checkTokens refuses what the library reads otherwise than common languages do, and what its syntax tree no longer shows.
+// The parser reports the lexer's errors.
+func checkTokens(source string) error {
+	tokens, _ := lexer.Lex(file.NewSource(source))
+	// hasOperator has one element for the expression, and one for each open bracket.
+	characters, hasOperator := []rune(source), []bool{false}
 	for _, token := range tokens {
-		if token.Is(lexer.String) {
+		switch depth := len(hasOperator) - 1; {
+		case token.Is(lexer.String):
 			clear(characters[token.From:token.To])
+		case token.Is(lexer.Bracket, "(", "[", "{"):
+			hasOperator = append(hasOperator, false)
+		case token.Is(lexer.Bracket):
+			hasOperator = hasOperator[:max(depth, 1)]
+		case token.Is(lexer.Operator, "??") && hasOperator[depth]:
+			return errors.New("?? follows another operator, which is ambiguous: write (a > b) ?? c or a > (b ?? c)")
+		case token.Is(lexer.Operator):
+			hasOperator[depth] = !token.Is(lexer.Operator, "??", "?", ":", ",")
 		}
 	}
-	return err == nil && (strings.Contains(string(characters), "//") || strings.Contains(string(characters), "/*"))
+	if code := string(characters); len(tokens) > 0 && (strings.Contains(code, "//") || strings.Contains(code, "/*")) {
+		return errors.New("it has a comment, which starts with // or /*; write floor(a / b) for a division that rounds down")
+	}
+	return nil
 }
 
 // HasControlCharacter reports whether a terminal would interpret text, and could then show a reviewer something else.

@@ -12,7 +12,6 @@ Found by a model tester who reviewed [the previous fix](python-namespace-and-pro
 Each review has found further state outside the graph, so the list is unlikely to be complete. A process for each patient would end this class of bug, at the cost that
 [the first fix](python-patient-method-state-leaks.md) rejected.
 
-**Open.** An import that only real patients reach costs a worker for each. A global table that only a patient's constructor reads is compared after every call. Both can make a
-hospital drop out where version 4 did not. Skipping constructors would be unsafe, because a call can construct a patient.
+The same review found [two regressions of speed](python-code-that-no-example-runs.md).
 
 **Tests.** `python/tests/test_patient_state.py`.

@@ -1,11 +1,13 @@
 """State that only a patient, a cache or an installed package reaches does not pass to the next patient."""
 
 import importlib
+import importlib.util
 import itertools
 import os
 import sys
 import weakref
 from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, lru_cache, partial
 from types import SimpleNamespace
@@ -19,7 +21,7 @@ from torch import nn
 from torch.nn import functional
 
 from local_round import LocalStudy, check_study
-from pomona._references import ObjectGraph, find_patient_references
+from pomona._references import find_patient_references
 
 # Without restoration, the first patient would scale the others.
 VALUES = [1000.0, 2.0, 3.0, 4.0]
@@ -312,7 +314,6 @@ def test_state_of_a_module_that_a_call_imports_is_restored(tmp_path, monkeypatch
             del sys.modules[module_name]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: each import ends its worker")
 def test_import_that_only_patients_reach_costs_one_worker(installed_package, tmp_path):
     def record_process():
         importlib.import_module("study_package")
@@ -324,14 +325,70 @@ def test_import_that_only_patients_reach_costs_one_worker(installed_package, tmp
     assert len(list(tmp_path.glob("process-*"))) < patient_count
 
 
-ROWS_BY_ID = {1: torch.ones(1)}
+def test_import_by_one_patient_is_invisible_to_the_others(installed_package):
+    def import_package():
+        with suppress(BaseException):
+            return importlib.import_module("study_package").swap_maximum(1000)
+        return 0
+
+    def find_package():
+        return 1 + 1000 * ("study_package" in sys.modules or not importlib.util.find_spec("study_package"))
+
+    study = create_study([import_package, find_package] * 20, lambda: 1)
+    assert [study.run_round().item() for _ in range(2)] == [40, 40]
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        ("values = iter([3, 1000])\ndef get_value(): return next(values)", 3),
+        ("raise ImportError", 2),
+        ("import sys\ndef get_value(): return len([sys.modules.pop(__name__), 1, 2])", 3),
+    ],
+)
+def test_module_that_cannot_be_saved_gives_each_patient_a_process(tmp_path, monkeypatch, source, expected):
+    def import_module():
+        try:
+            return importlib.import_module("study_module").get_value()
+        except ImportError:
+            return 2
+
+    (tmp_path / "study_module.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    assert create_study([import_module] * 8, lambda: 1).run_round().item() == 8 * expected
+
+
+ROWS_BY_ID = {1: [1.0], 2: [1.0]}
+# A snapshot refuses an iterator, so a study that starts has none of the constructor's state.
+CURSOR = itertools.repeat(0)
 
 
 class ConstructedPatient:
     def __init__(self, patient_id):
-        self.rows = ROWS_BY_ID[patient_id]
+        self.patient_id, self.rows = patient_id, ROWS_BY_ID[patient_id].copy()
+        self.previous = swap_maximum(ROWS_BY_ID[patient_id], 1000 if patient_id == 2 else 1)
+
+    def __call__(self):
+        return type(self)(2).previous if self.rows[0] < 0 else self.rows[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: the globals of every method are state")
+class CursorPatient(ConstructedPatient):
+    def __init__(self, patient_id):
+        super().__init__(patient_id + next(CURSOR))
+
+
 def test_table_that_only_a_constructor_reads_is_no_state():
-    assert id(ROWS_BY_ID) not in ObjectGraph(find_patient_references(ConstructedPatient(1)).shared).objects
+    assert create_study([CursorPatient(1)] * 3, CursorPatient(1)).run_round().item() == 3
+
+
+@pytest.mark.parametrize("is_used_by_example", [False, True])
+def test_state_of_a_constructor_that_a_call_runs_is_restored(is_used_by_example):
+    plain, constructing = ConstructedPatient(1), ConstructedPatient(1)
+    constructing.rows = [-1.0]
+    study = create_study([constructing, plain] * 20, constructing if is_used_by_example else plain)
+    assert [study.run_round().item() for _ in range(2)] == [40, 40]
+
+
+def test_constructor_that_cannot_be_saved_gives_each_of_its_patients_a_process():
+    (constructing := CursorPatient(1)).rows = [-1.0]
+    assert create_study([constructing] * 8, CursorPatient(1)).run_round().item() == 8

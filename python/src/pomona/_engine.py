@@ -20,7 +20,7 @@ from pomona._isolation import PatientFunction, PatientRunner
 from pomona._metrics import collect_metrics
 from pomona._patients import Indexes, Layout, PatientList, PatientTable, Strides, apply_strides, find_layout
 from pomona._planning import BatchPlan, BatchPlanner, BatchSizes, count_values
-from pomona._processes import Channel, WorkerPool, fork_lock
+from pomona._processes import Channel, WorkerPool, call_in_fork, fork_lock
 from pomona._scheduler import Assignment, Report, RoundScheduler
 from pomona._unsharing import unshare_memory
 from pomona._weights import split_tensors
@@ -180,6 +180,7 @@ def _prepare_worker(
     compute_metrics = trainer.compute_metrics and partial(collect_metrics, trainer.compute_metrics, task)
     declared = [example for cohort in trainer.cohorts.values() for example in cohort.declared_examples]
     runner = PatientRunner(trainer.model, trainer.compute_loss, compute_metrics, trainer.records, declared)
+    _guard_unused_methods(runner, trainer.cohorts)
     unshare_memory(runner.find_objects().objects.values())
     own_weights = {name: parameter.detach().clone() for name, parameter in runner.parameters.items()}
     weights, summaries, planned = _preflight.generate_weights(runner.parameters), {}, {}
@@ -200,6 +201,27 @@ def _prepare_worker(
         )
     shared_weights = {name: torch.from_numpy(values) for name, values in round_weights.items()}
     return summaries, Worker(runner, planned, shared_weights, clip_norm, task).serve_tasks
+
+
+def _guard_unused_methods(runner: PatientRunner, cohorts: dict[bool, Cohort]) -> None:
+    """Only a method that the examples' calls use brings its state into every patient's snapshot."""
+
+    def find_used_guards() -> list[bool]:
+        unshare_memory(runner.find_objects().objects.values())
+        for is_evaluation, cohort in cohorts.items():
+            runner.set_weights(_preflight.generate_weights(runner.parameters), is_evaluation)
+            for example in cohort.declared_examples:
+                runner.compute_gradient(example)
+                if is_evaluation:
+                    runner.compute_metrics(example)
+        return [guard.is_used for guard in runner.interceptor.guards]
+
+    runner.guard_methods()
+    if runner.interceptor.guards:
+        try:
+            runner.interceptor.remove_guards(call_in_fork(find_used_guards))
+        except ChildProcessError:  # The checks report the cause.
+            runner.interceptor.remove_guards()
 
 
 def _plan_cohort(

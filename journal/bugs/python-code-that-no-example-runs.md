@@ -16,7 +16,7 @@ saved it. The other patients' workers never have it. If that code cannot be save
 - Importing everything that reachable code names. That runs optional modules which the program never would, and misses a computed name.
 - Skipping constructors. A call can construct a patient.
 
-**Cost.** Such a patient's call runs twice up to that point, and each round starts a worker on each core for each distinct requirement. A program whose patients have methods runs its examples
+**Cost.** Such a patient's call runs twice up to that point, and such a program has twice the workers. With several distinct requirements, each round starts them again. A program whose patients have methods runs its examples
 once more at the start. A module that a trusted package imports in a later submodule still ends its worker. The methods of a class that no example has are all state.
 
 **Tests.** `test_import_that_only_patients_reach_costs_one_worker`, `test_table_that_only_a_constructor_reads_is_no_state` and those between and after them in `python/tests/test_patient_state.py`.

@@ -282,6 +282,16 @@ def test_attribute_that_a_call_adds_to_a_module_is_removed(installed_package):
     assert study.run_round().item() == sum(VALUES)
 
 
+def test_global_variable_that_a_call_binds_to_a_module_is_removed():
+    def compute_binding_loss(model, value):
+        global bound_module
+        is_bound, bound_module = "bound_module" in globals(), itertools
+        return model(torch.tensor([1000.0 if is_bound else 1.0]))
+
+    study = LocalStudy(nn.Linear(1, 1, bias=False), VALUES, compute_binding_loss, [1.0], 1e6)
+    assert study.run_round().item() == len(VALUES)
+
+
 LOSS_SOURCE = """
 import torch
 

@@ -284,6 +284,12 @@ def _collect_names(code: CodeType) -> set[str]:
 
 
 @cache
-def _collect_operands(code: CodeType, opcode_suffix: str) -> list[str]:
+def _collect_named_operations(code: CodeType) -> set[tuple[str, str]]:
+    """Disassembling is most of the time that a large package's graph takes, so it happens once for each function."""
     instructions = (instruction for item in _iterate_code(code) for instruction in dis.get_instructions(item))
-    return sorted({item.argval for item in instructions if item.opname.endswith(opcode_suffix)})
+    return {(item.opname, item.argval) for item in instructions if item.opcode in dis.hasname}
+
+
+@cache
+def _collect_operands(code: CodeType, opcode_suffix: str) -> list[str]:
+    return sorted({name for opname, name in _collect_named_operations(code) if opname.endswith(opcode_suffix)})

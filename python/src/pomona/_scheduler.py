@@ -91,8 +91,13 @@ class RoundScheduler:
                     self._receive_result(workers[connection])  # type: ignore[index]
 
     def stop_tasks(self) -> None:
-        """Stop every worker that is busy or has an unreported total, and those beyond the number of cores."""
-        reusable = [worker for worker in self._idle if worker not in self._finished][: self._core_count]
+        """Stop every worker that is busy or has an unreported total, and those beyond the number of cores.
+
+        Workers with requirements count separately, so that the next round need not load those again.
+        """
+        idle = [worker for worker in self._idle if worker not in self._finished]
+        reusable = [worker for worker in idle if not worker.requirements][: self._core_count]
+        reusable += [worker for worker in idle if worker.requirements][: self._core_count]
         for worker in self._pool.workers.keys() - reusable:
             self._pool.stop_worker(worker)
 
@@ -112,8 +117,9 @@ class RoundScheduler:
             if not worker.connection.poll():  # An idle worker sends nothing but its exit.
                 return worker
             self._pool.stop_worker(worker)
-        if self._idle:
-            self._stop_idle_worker(self._idle.pop(0))
+        if replaceable := [worker for worker in self._idle if worker.requirements and requirements]:
+            self._idle.remove(replaceable[0])
+            self._stop_idle_worker(replaceable[0])
         (worker := self._pool.start_worker()).requirements = requirements
         return worker
 

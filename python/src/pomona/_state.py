@@ -5,12 +5,13 @@ import copy
 import ctypes
 import gc
 import operator
+import sys
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import chain, count
-from types import CellType, ModuleType
+from types import CellType
 from typing import Any
 
 import numpy as np
@@ -176,7 +177,8 @@ class StateSnapshot:
         for namespace, name, value in self._variables:
             if value is not _MISSING:
                 namespace[name] = value
-            elif type(namespace.get(name)) is not ModuleType:  # Only the first import binds a submodule to its package.
+            elif namespace.get(name) is not sys.modules.get(f"{namespace.get('__name__')}.{name}", _MISSING):
+                # A submodule stays, because only its first import binds it to its package.
                 namespace.pop(name, None)
         for restore_value in self._restorers:
             restore_value()

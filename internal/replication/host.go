@@ -187,6 +187,7 @@ func (host *Host) runLifecycle(function func()) error {
 // error it returns that error, and the directory keeps its files and its lock
 // until the process exits.
 func (host *Host) Close() error {
+	host.transferBudget.close()
 	err := host.runLifecycle(func() {
 		for _, groupID := range host.listRunningGroups() {
 			host.stopRunner(groupID)

@@ -27,6 +27,9 @@ type transferBudget struct {
 	maxChunkBytes int64
 	// reads has an element for each read in progress.
 	reads chan struct{}
+	// After close, every read is refused at once. A host stops its replicas in turn, and each would otherwise wait for its read.
+	ctx   context.Context
+	close context.CancelFunc
 
 	mutex     sync.Mutex // guards peersByID, and each nextSendTime
 	peersByID map[uint64]*peerBudget
@@ -38,7 +41,9 @@ type peerBudget struct {
 }
 
 func newTransferBudget(maxChunkBytes uint64) *transferBudget {
+	ctx, cancel := context.WithCancel(context.Background())
 	return &transferBudget{
+		ctx: ctx, close: cancel,
 		maxChunkBytes: int64(maxChunkBytes), reads: make(chan struct{}, maxTransferReadCount), peersByID: map[uint64]*peerBudget{},
 	}
 }
@@ -53,7 +58,7 @@ func (budget *transferBudget) getPeer(nodeID uint64) *peerBudget {
 }
 
 func (budget *transferBudget) RunRead(nodeID uint64, read func() (chunkBytes int)) (release func()) {
-	ctx, cancel := context.WithTimeout(context.Background(), maxTransferWait)
+	ctx, cancel := context.WithTimeout(budget.ctx, maxTransferWait)
 	defer cancel()
 	peer := budget.getPeer(nodeID)
 	if peer.heldBytes.Acquire(ctx, budget.maxChunkBytes) != nil {

@@ -62,5 +62,10 @@ func TestSilentReceiverExhaustsOnlyItsOwnTransferBudget(t *testing.T) {
 		if release(); budget.RunRead(2, readLargeValue) == nil {
 			t.Error("a read is refused after a release")
 		}
+		startTime = time.Now()
+		time.AfterFunc(time.Millisecond, budget.close)
+		if budget.RunRead(2, readLargeValue) != nil || time.Since(startTime) != time.Millisecond {
+			t.Errorf("a waiting read returns after %v, expected a refusal when the budget closes", time.Since(startTime))
+		}
 	})
 }

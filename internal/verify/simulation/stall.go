@@ -28,7 +28,7 @@ type Stall struct {
 	DestroysNode bool
 	// HandsOver makes the first nodes stop cleanly, and every leader then hand over, as it does before its own clean stop.
 	HandsOver bool
-	// CutsLinks separates two minorities at the first event. The remaining voter reaches both.
+	// CutsLinks separates two minorities at the first event. The remaining voter reaches both, so every replica must recover.
 	CutsLinks bool
 	// IsSilent makes the nodes that are down refuse no connection.
 	IsSilent                          bool
@@ -114,6 +114,10 @@ func (node *node) restartInStall(losesDisk bool) {
 	}
 }
 
+func (group *group) hasRecoveringReplica() bool {
+	return slices.ContainsFunc(group.listReplicas(), func(running *simulatedReplica) bool { return !running.core.HasRecovered() })
+}
+
 func (simulation *Simulation) checkResumption() {
 	commandCounts := make([]int, len(simulation.groups))
 	for index, group := range simulation.groups {
@@ -121,6 +125,9 @@ func (simulation *Simulation) checkResumption() {
 	}
 	simulation.Schedule(resumeTimeout, func() {
 		switch {
+		case simulation.config.Stall.CutsLinks && slices.ContainsFunc(simulation.groups, (*group).hasRecoveringReplica):
+			simulation.Fail(fmt.Errorf("a replica has not recovered %v after %+v:\n%s",
+				resumeTimeout, *simulation.config.Stall, simulation.describeReplicas()))
 		case !slices.ContainsFunc(simulation.groups, func(group *group) bool { return len(group.checker.history) == commandCounts[group.id] }):
 			simulation.IncrementCounter("stall/resumed")
 		case simulation.config.Stall.MustResume:

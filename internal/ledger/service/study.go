@@ -162,7 +162,8 @@ func (service *Service) createStudy(ctx context.Context, request *pomonav1.Creat
 	if existing == nil {
 		err = service.createWithGrant(ctx, spec, request.Project, policies, propose)
 	} else {
-		// The group tells a repetition from a conflict.
+		// The group tells a repetition from a conflict, and needs no blob for either.
+		staging = newTenantStaging(ctx)
 		err = propose(nil)
 	}
 	if err != nil {

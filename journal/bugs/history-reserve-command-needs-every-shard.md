@@ -24,5 +24,9 @@ every token. That was tried by lifting the limits of a message and of its tokens
 So it doubles every large reservation's time, and fails for files that work today. Several requests would not help, because one node must still hold all tokens, resolve them
 within the call's 25 s, and log 8 bytes for each. The change was dropped. The remaining failures are refusals that charge nothing.
 
+**They need the loss of every replica of a shard.** Any replica resolves the tokens that it has, without a quorum, and the command tries each node. With 1.1 million patients, five nodes
+and two of a shard's three replicas killed, the repeated `budget reserve` gave the first answer in 11 s, and `budget commit --unused` took 6 s. Without any replica, nothing maps a row to
+the stored indexes. A digest of the file in the request would end the conflict, but the command could then not say which of that shard's rows are admitted, and so would have them charged unused.
+
 **Test.** `TestSelectTokenFileNeedsNoShard`, `TestLargeFileOfFewPatientsDependsOnNoShard`, `TestReserveCommandAdmitsHealthyShardDuringOutage` and `TestLargeReservationFileNeedsNoDownShard`.
 `TestLargeSelectionDependsOnNoShard` is the expected failure for larger files.

@@ -420,6 +420,18 @@ func TestEachRestoreChargesTheShareOnceAndUpToTheCapacity(t *testing.T) {
 	}
 }
 
+func TestStatementHasOnlyThePartOfAShareThatWasCharged(t *testing.T) {
+	lost := newLedger(t)
+	lost.reserveBudget(lost.openTransaction(capacityUnits - 1))
+	first, _ := lost.restore(lost.getCut())
+	second, _ := first.restore(first.getCut())
+	for slot, expectedUnits := range map[uint32]uint64{0: 1, 1: 2 * shareUnits} {
+		if balance := second.getBalance(0, slot); balance.Statement.RestoreUnits-balance.UnchargedRestoreUnits != expectedUnits {
+			t.Errorf("balance of slot %d is %v, expected the restores to have charged %d units", slot, balance, expectedUnits)
+		}
+	}
+}
+
 func TestRepeatedRestoreCommandChangesNothing(t *testing.T) {
 	ledger := newLedger(t)
 	ledger.reserveBudget(ledger.openAttempt())

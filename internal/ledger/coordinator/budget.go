@@ -176,7 +176,8 @@ func summarizeBalance(balance *statev1.Balance, resolutions []*statev1.HoldResol
 		for _, spend := range statement.Studies {
 			statement.DirectTransactionUnits -= spend.CommittedUnits
 		}
-		statement.RestoreUnits = min(statement.RestoreUnits, statement.DirectTransactionUnits)
+		// A restore by version 4 did not record what it left uncharged.
+		statement.RestoreUnits = min(statement.RestoreUnits-balance.UnchargedRestoreUnits, statement.DirectTransactionUnits)
 	}
 	return budget
 }

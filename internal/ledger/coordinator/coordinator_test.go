@@ -67,3 +67,12 @@ func TestSummarizeBalanceReturnsOnlyDecidedRefunds(t *testing.T) {
 		}
 	}
 }
+
+func TestStatementOmitsTheUnchargedPartOfARestoresShare(t *testing.T) {
+	balance := &statev1.Balance{
+		Policy: &pomonav1.Policy{CapacityUnits: 1000}, Statement: &pomonav1.Statement{RestoreUnits: 10}, UnchargedRestoreUnits: 7,
+	}
+	if statement := summarizeBalance(balance, nil).Statement; statement.RestoreUnits != 3 || statement.DirectTransactionUnits != 1000 {
+		t.Errorf("the statement is %v, expected 3 of 1000 direct units to be a restore's", statement)
+	}
+}

@@ -84,7 +84,7 @@ func (scan overlapScan) boundUnseenOverlap() uint64 {
 // transactions that cost up to the same share. Neither kind is ever sampled, so [overlapScan.boundUnseenOverlap] holds.
 func (scan overlapScan) isUnseenOverlapUnsampled() bool {
 	for position, duplicate := range scan.tokens[1:] {
-		explainedUnits := accounting.AddUnits(scan.FoundUnits[position], accounting.MultiplyUnits(duplicate.Statement.RestoreUnits, 2))
+		explainedUnits := accounting.AddUnits(scan.FoundUnits[position], accounting.MultiplyUnits(duplicate.sumRestoreShares(), 2))
 		if len(scan.UnsharedUnknownUnits) > 0 {
 			explainedUnits = accounting.AddUnits(explainedUnits, scan.UnsharedUnknownUnits[position])
 		}
@@ -93,6 +93,11 @@ func (scan overlapScan) isUnseenOverlapUnsampled() bool {
 		}
 	}
 	return true
+}
+
+// sumRestoreShares includes the part that the token's allowance did not cover.
+func (token tokenBudget) sumRestoreShares() uint64 {
+	return token.Statement.RestoreUnits + token.balance.UnchargedRestoreUnits
 }
 
 // addPage ends a group at its first page's end cursor, because later records charge no duplicate.
@@ -114,7 +119,7 @@ func (scan overlapScan) addUnknownOutcome(record *pomonav1.AccessRecord) {
 	admitted := patient.OpenPackedSet(record.PatientSet)
 	isAdmitted := func(token tokenBudget) bool { return admitted.Contains(token.balance.PatientIndex) }
 	position := slices.IndexFunc(scan.tokens, isAdmitted)
-	if position <= 0 || slices.ContainsFunc(scan.tokens[position+1:], isAdmitted) || scan.tokens[position].Statement.RestoreUnits == 0 {
+	if position <= 0 || slices.ContainsFunc(scan.tokens[position+1:], isAdmitted) || scan.tokens[position].sumRestoreShares() == 0 {
 		return
 	}
 	if len(scan.UnsharedUnknownUnits) == 0 {

@@ -2165,6 +2165,9 @@ type Balance struct {
 	PriorSpendUnbounded   bool   `protobuf:"varint,11,opt,name=prior_spend_unbounded,json=priorSpendUnbounded,proto3" json:"prior_spend_unbounded,omitempty"`
 	// As in pomona.v1.PersonPriorSpend. remaining_units is unaffected.
 	UnrestatedHospitals []string `protobuf:"bytes,12,rep,name=unrestated_hospitals,json=unrestatedHospitals,proto3" json:"unrestated_hospitals,omitempty"`
+	// With statement, from version 5: the part of its restore_units that the
+	// patient's allowance did not cover.
+	UnchargedRestoreUnits uint64 `protobuf:"varint,13,opt,name=uncharged_restore_units,json=unchargedRestoreUnits,proto3" json:"uncharged_restore_units,omitempty"`
 	// The studies that statement omits because one query reads a bounded number of bytes.
 	UnreadStudies []*ChargingStudyRecord `protobuf:"bytes,20,rep,name=unread_studies,json=unreadStudies,proto3" json:"unread_studies,omitempty"`
 	// These are set only for a merged token.
@@ -2274,6 +2277,13 @@ func (x *Balance) GetUnrestatedHospitals() []string {
 		return x.UnrestatedHospitals
 	}
 	return nil
+}
+
+func (x *Balance) GetUnchargedRestoreUnits() uint64 {
+	if x != nil {
+		return x.UnchargedRestoreUnits
+	}
+	return 0
 }
 
 func (x *Balance) GetUnreadStudies() []*ChargingStudyRecord {
@@ -4983,7 +4993,7 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"GetBalance\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\fR\vtokenDigest\x12+\n" +
-	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xbd\a\n" +
+	"\x11include_statement\x18\x03 \x01(\bR\x10includeStatement\"\xf5\a\n" +
 	"\aBalance\x12#\n" +
 	"\rpatient_index\x18\x01 \x01(\rR\fpatientIndex\x12)\n" +
 	"\x06policy\x18\x02 \x01(\v2\x11.pomona.v1.PolicyR\x06policy\x12'\n" +
@@ -4994,7 +5004,8 @@ const file_pomona_state_v1_shard_proto_rawDesc = "" +
 	"\x18excess_prior_spend_units\x18\n" +
 	" \x01(\x04R\x15excessPriorSpendUnits\x122\n" +
 	"\x15prior_spend_unbounded\x18\v \x01(\bR\x13priorSpendUnbounded\x121\n" +
-	"\x14unrestated_hospitals\x18\f \x03(\tR\x13unrestatedHospitals\x12K\n" +
+	"\x14unrestated_hospitals\x18\f \x03(\tR\x13unrestatedHospitals\x126\n" +
+	"\x17uncharged_restore_units\x18\r \x01(\x04R\x15unchargedRestoreUnits\x12K\n" +
 	"\x0eunread_studies\x18\x14 \x03(\v2$.pomona.state.v1.ChargingStudyRecordR\runreadStudies\x121\n" +
 	"\x05merge\x182 \x01(\v2\x1b.pomona.state.v1.MergeStateR\x05merge\x12;\n" +
 	"\x1adeclared_prior_spend_units\x183 \x01(\x04R\x17declaredPriorSpendUnits\x129\n" +

@@ -2811,6 +2811,11 @@ func (m *Balance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.UnchargedRestoreUnits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnchargedRestoreUnits))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.UnrestatedHospitals) > 0 {
 		for iNdEx := len(m.UnrestatedHospitals) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnrestatedHospitals[iNdEx])
@@ -6464,6 +6469,9 @@ func (m *Balance) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnchargedRestoreUnits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnchargedRestoreUnits))
 	}
 	if len(m.UnreadStudies) > 0 {
 		for _, e := range m.UnreadStudies {
@@ -13733,6 +13741,25 @@ func (m *Balance) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnrestatedHospitals = append(m.UnrestatedHospitals, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnchargedRestoreUnits", wireType)
+			}
+			m.UnchargedRestoreUnits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnchargedRestoreUnits |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadStudies", wireType)

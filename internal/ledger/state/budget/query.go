@@ -52,7 +52,7 @@ func (shard *Shard) getBalance(query *statev1.GetBalance) *statev1.ShardResult {
 			studies = shard.studies.SelectAll()
 		}
 		balance.Statement, balance.UnreadStudies = shard.readStatement(index, studies)
-		balance.Statement.RestoreUnits = shard.sumRestoreUnits(slot)
+		balance.Statement.RestoreUnits, balance.UnchargedRestoreUnits = shard.sumRestoreUnits(slot), shard.readUnchargedShare(slot)
 	}
 	return &statev1.ShardResult{Balance: balance}
 }

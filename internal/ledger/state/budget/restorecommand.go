@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -21,8 +22,13 @@ import (
 // the ledger is either in the archived log, or one of those whose costs add up to at most max_unarchived_share. The
 // first kind is settled, settled here by its decision, or charged in full. The share covers the second kind.
 
-// restoreHistoryKey holds a RestoreHistoryRecord.
-const restoreHistoryKey = "#restores"
+const (
+	// restoreHistoryKey holds a RestoreHistoryRecord.
+	restoreHistoryKey = "#restores"
+	// unchargedSharePrefix precedes the slot of each patient whose allowance did not cover a restore's share. The value is the
+	// sum of the uncovered units, as a varint.
+	unchargedSharePrefix = "#uncharged"
+)
 
 func (shard *Shard) restoreShard(command *statev1.RestoreShard) *statev1.ShardResult {
 	restores := shard.readRestores()
@@ -51,9 +57,10 @@ func (shard *Shard) restoreShard(command *statev1.RestoreShard) *statev1.ShardRe
 		shard.cursors.Set(uint64(decisionGroup),
 			&decisionCursor{decisionGroup: uint32(decisionGroup), floorSequence: sequence, decided: roaring64.New()})
 	}
-	var unitsByPolicy [MaxPolicyCount]uint64
+	var shareUnitsByPolicy, unitsByPolicy [MaxPolicyCount]uint64
 	for id, policy := range shard.policies {
-		unitsByPolicy[id] = accounting.ScaleUnits(policy.GetCapacityUnits(), command.UnarchivedBillionths)
+		shareUnitsByPolicy[id] = accounting.ScaleUnits(policy.GetCapacityUnits(), command.UnarchivedBillionths)
+		unitsByPolicy[id] = shareUnitsByPolicy[id]
 		if bound != nil && policy != nil {
 			unitsByPolicy[id] = accounting.AddUnits(unitsByPolicy[id], computeBoundUnits(bound, policy))
 		}
@@ -68,8 +75,14 @@ func (shard *Shard) restoreShard(command *statev1.RestoreShard) *statev1.ShardRe
 	}
 	for slot := range shard.iteratePatientSlots {
 		// A duplicate has been denied since an archived command, so it has no unarchived hold.
-		if !shard.duplicates.Contains(patient.MakeIndex(shard.id, slot)) {
+		if index := patient.MakeIndex(shard.id, slot); !shard.duplicates.Contains(index) {
+			// The charge takes from the balance, and may displace prior spend.
+			availableUnits := shard.readBalance(index) + shard.priorSpendUnits[slot]
 			chargePatient(slot, unitsByPolicy[shard.policyIDs[slot]])
+			chargedUnits := availableUnits - shard.readBalance(index) - shard.priorSpendUnits[slot]
+			if shareUnits := shareUnitsByPolicy[shard.policyIDs[slot]]; chargedUnits < shareUnits && shard.hasFifthVersion() {
+				shard.store.Set(makeUnchargedShareKey(slot), binary.AppendUvarint(nil, shard.readUnchargedShare(slot)+shareUnits-chargedUnits))
+			}
 		}
 	}
 	shard.store.Set([]byte(restoreHistoryKey), statestore.Marshal(&statev1.RestoreHistoryRecord{Restores: append(restores, &statev1.RestoreRecord{
@@ -137,7 +150,17 @@ func (shard *Shard) readRestores() []*statev1.RestoreRecord {
 	return history.Restores
 }
 
-// sumRestoreUnits returns the shares that restores charged to the patient. The charge was lower if less remained.
+func makeUnchargedShareKey(slot uint32) []byte {
+	return statestore.AppendIntegerKey([]byte(unchargedSharePrefix), uint64(slot))
+}
+
+func (shard *Shard) readUnchargedShare(slot uint32) uint64 {
+	encoded, _ := shard.store.Get(makeUnchargedShareKey(slot))
+	units, _ := binary.Uvarint(encoded)
+	return units
+}
+
+// sumRestoreUnits returns the shares of the patient's restores, including what [Shard.readUnchargedShare] returns.
 func (shard *Shard) sumRestoreUnits(slot uint32) (units uint64) {
 	for _, restore := range shard.readRestores() {
 		if slot < restore.SlotCount {

@@ -177,9 +177,8 @@ class StateSnapshot:
         for namespace, name, value in self._variables:
             if value is not _MISSING:
                 namespace[name] = value
-            elif namespace.get(name) is not sys.modules.get(f"{namespace.get('__name__')}.{name}", _MISSING):
-                # A submodule stays, because only its first import binds it to its package.
-                namespace.pop(name, None)
+            elif name in namespace and not _is_submodule(namespace, name):
+                del namespace[name]
         for restore_value in self._restorers:
             restore_value()
         for tensor in self._tensors:
@@ -187,6 +186,11 @@ class StateSnapshot:
         for storage in self._storages.values():
             storage.restore_content(has_untracked_access)
         return False not in [saved.restore_entries() for saved in self._caches]
+
+
+def _is_submodule(namespace: dict[str, Any], name: str) -> bool:
+    """Such a variable must stay, because only the first import binds a submodule to its package."""
+    return namespace[name] is sys.modules.get(f"{namespace.get('__name__')}.{name}", _MISSING)
 
 
 def _get_view(mapping: Any) -> Any:

@@ -97,7 +97,7 @@ func (replica *Replica) stepRaft(message *raftpb.Message) {
 		if message.GetTerm() >= replica.hardState.Term && position.Index > replica.hardState.CommitIndex &&
 			!replica.log.contains(position) {
 			replica.stopRaft()
-			replica.startTransfer(message.GetFrom(), position)
+			replica.startCatchUp(message.GetFrom(), position)
 		}
 		return
 	case raftpb.MsgPreVote:

@@ -45,6 +45,34 @@ type receiver struct {
 	// answerTicks is how long the last answer took.
 	answerTicks, startTick              int64
 	isWaiting, isComplete, isInstalling bool
+	// continued is nil unless the source is that of the previous transfer, and no longer leads.
+	continued *finishedTransfer
+}
+
+// finishedTransfer describes a transfer whose source still keeps the entries that were logged during it.
+type finishedTransfer struct {
+	sourceID           uint64
+	endTick, tickCount int64
+}
+
+// startCatchUp starts the transfer that the leader has asked for. A node that became leader during the previous transfer has not
+// kept the entries after it, and would send another snapshot. So those come from the previous source, which may send no snapshot.
+func (replica *Replica) startCatchUp(leaderID uint64, target wire.Position) {
+	previous := replica.lastTransfer
+	if replica.lastTransfer = nil; previous == nil || previous.sourceID == leaderID ||
+		replica.tickCount >= previous.endTick+sourceIdleTicks || replica.isLinkDown(previous.sourceID) {
+		replica.startTransfer(leaderID, target)
+		return
+	}
+	replica.startTransfer(previous.sourceID, target)
+	replica.receiver.continued = previous
+}
+
+// recordFinishedTransfer offers the source for the next transfer, unless the continued ones have stopped getting shorter.
+func (replica *Replica) recordFinishedTransfer(receiver *receiver) {
+	if tickCount := replica.tickCount - receiver.startTick; receiver.continued == nil || 4*tickCount < 3*receiver.continued.tickCount {
+		replica.lastTransfer = &finishedTransfer{receiver.sourceID, replica.tickCount, tickCount}
+	}
 }
 
 func (replica *Replica) startTransfer(sourceID uint64, target wire.Position) {
@@ -167,6 +195,8 @@ func (replica *Replica) findChunkDefect(chunk *wire.TransferChunk) string {
 	switch {
 	case chunk.Last != header.Last || chunk.Last.IsBefore(receiver.target):
 		return "the source's log has changed"
+	case receiver.continued != nil && header.SnapshotMembership.Index != 0:
+		return "the previous source has dropped the entries"
 	case header.Previous.Index < replica.hardState.CommitIndex:
 		return "the copy would replace committed entries"
 	case header.SnapshotMembership.Index == 0 && !replica.log.contains(header.Previous):
@@ -251,6 +281,7 @@ func (replica *Replica) installTransfer() {
 			replica.log.replaceSuffix(header.Previous.Index, receiver.entries)
 			replica.counters.LogCopies++
 			replica.abortedTransferCount = 0
+			replica.recordFinishedTransfer(receiver)
 		}
 		if replica.announcement != nil {
 			// The announcement covers every vote and acknowledgement of this incarnation only if Raft never starts.

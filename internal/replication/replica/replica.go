@@ -66,6 +66,8 @@ type Replica struct {
 	announcement *stopAnnouncement
 	// abortedTransferCount counts the timeouts since the last complete transfer.
 	abortedTransferCount int
+	// lastTransfer is nil unless the next transfer may continue it.
+	lastTransfer *finishedTransfer
 
 	softState     raft.SoftState
 	pendingWrite  logWrite

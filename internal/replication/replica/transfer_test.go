@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/replication/wire"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -147,5 +149,96 @@ func TestBudgetDelaysNoShortTransferAndOutlastsNoSilentReceiver(t *testing.T) {
 			t.Errorf("at tick %d the source holds %d chunks, expected %d", source.tickCount, budget.heldCount, expectedCount)
 		}
 		source.tickCount += transferTimeoutTicks
+	}
+}
+
+// Node 2 is the source of a snapshot, during which node 3 becomes leader.
+func TestCatchUpContinuesFromItsSourceAfterAChangeOfLeader(t *testing.T) {
+	type transfer struct {
+		expectedSourceID uint64
+		tickCount        int64
+		hasSnapshot      bool
+	}
+	for name, testCase := range map[string]struct {
+		delayTicks int64
+		transfers  []transfer
+	}{
+		"shorter each time":      {0, []transfer{{2, 50, false}, {2, 10, false}, {2, 10, false}, {3, 10, false}}},
+		"source lacks entries":   {0, []transfer{{2, 0, true}, {3, 10, true}, {3, 10, false}}},
+		"source has since idled": {sourceIdleTicks, []transfer{{3, 10, true}}},
+	} {
+		group := newScriptedGroup(t)
+		group.respond(nil, 2, 3, 2, 3)
+		runCatchUp := func(leaderID uint64, step transfer) {
+			last := group.log.getLast()
+			target := wire.Position{Index: last.Index + 1, Term: 2}
+			notice := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Term: new(leaderID), Index: &target.Index, LogTerm: &target.Term}
+			request := findBody[wire.TransferRequest](group.deliver(leaderID, notice), step.expectedSourceID)
+			if request == nil {
+				t.Fatalf("%s: the replica does not ask node %d for the entries after %+v", name, step.expectedSourceID, last)
+			}
+			chunk := &wire.TransferChunk{TransferID: request.TransferID, Term: leaderID, CommitIndex: target.Index, Last: target, IsFinal: true}
+			if step.hasSnapshot {
+				chunk.Previous, chunk.SnapshotMembership = target, initialMembership
+			} else {
+				chunk.Previous, chunk.Entries = last, []*raftpb.Entry{{Index: &target.Index, Term: &target.Term}}
+			}
+			group.tickCount += step.tickCount
+			group.deliver(step.expectedSourceID, chunk)
+			if isRefused := step.hasSnapshot && step.expectedSourceID != leaderID; (group.log.getLast() == last) != isRefused {
+				t.Errorf("%s: the log ends at %+v after %+v, and ended at %+v before", name, group.log.getLast(), step, last)
+			}
+		}
+		runCatchUp(2, transfer{2, 100, true})
+		group.tickCount += testCase.delayTicks
+		for _, step := range testCase.transfers {
+			runCatchUp(3, step)
+		}
+	}
+}
+
+func TestFormerLeaderServesTheEntriesAfterItsSnapshot(t *testing.T) {
+	const valueBytes, keyCount = 1000, 20
+	source, receiver := newScriptedGroup(t), newScriptedGroup(t)
+	source.limits.CheckpointBytes = 2 * (valueBytes + entryOverheadBytes)
+	source.electReplica()
+	writeValues := func() {
+		for index := range keyCount {
+			source.Propose(fmt.Appendf(nil, "%d=%s", index, strings.Repeat("v", valueBytes)), func(Outcome) {})
+			source.runTasks()
+			source.acknowledgeLog(2)
+			source.acknowledgeLog(3)
+			source.trimDiskLog()
+			source.runTasks()
+		}
+	}
+	// The receiver knows the source as node 2, and the source knows the receiver as node 3.
+	exchangeChunk := func() {
+		request := findBody[wire.TransferRequest](receiver.sent, 2)
+		if request == nil {
+			t.Fatalf("the receiver has sent %+v, expected a request to its source", receiver.sent)
+		}
+		receiver.deliver(2, findBody[wire.TransferChunk](source.deliver(3, request), 3))
+	}
+	writeValues()
+	receiver.startTransfer(2, source.log.getLast())
+	receiver.recovery.pathCounter = &receiver.counters.BarrierRecoveries
+	receiver.runTasks()
+	exchangeChunk()
+	// These are ten checkpoint limits, of which a replica without a transfer keeps two.
+	writeValues()
+	last := source.log.getLast()
+	source.deliver(2, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(last.Term + 1)})
+	for receiver.receiver != nil {
+		exchangeChunk()
+	}
+	source.trimDiskLog()
+	source.runTasks()
+	receiver.deliver(3, &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Term: new(last.Term + 1), Index: &last.Index, LogTerm: &last.Term})
+	for receiver.receiver != nil {
+		exchangeChunk()
+	}
+	if counters := receiver.counters; source.isLeader() || receiver.log.getLast() != last || counters.SnapshotInstalls != 1 || counters.LogCopies != 2 {
+		t.Errorf("the receiver has status %+v, expected a log up to %+v after one snapshot and two transfers", receiver.GetStatus(), last)
 	}
 }

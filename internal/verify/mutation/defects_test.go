@@ -232,6 +232,7 @@ var defects = []defect{
 		[]string{"source.releaseBudget()\n\t\tsource.isReading", "source.isReading"}, replicationChecks},
 	{"stopped_voter_must_report", absencePath, []string{"case !replica.environment.IsStopped(nodeID):", "default:"},
 		[]check{newTestCheck("a scripted history", "../simulation", `--- FAIL: \w+`, "-test.run=WitnessStopsSecond")}},
+	{"catch_up_leaves_its_source", receiverPath, []string{"previous == nil ||", "previous == nil || true ||"}, scriptedChecks},
 	{"boot_record_ignores_term", bootPath, []string{" && replica.hardState.Term >= record.Term", ""}, outageChecks},
 	{"boot_record_ignores_position", bootPath, []string{"replica.log.contains(record.Last)", "true"}, outageChecks},
 	{"boot_record_saved_during_recovery", bootPath, []string{" && replica.recovery == nil", ""}, outageChecks},

@@ -89,7 +89,7 @@ func (origin *Origin) Prepare(ctx context.Context, configuration *config.Config,
 		return nil, err
 	}
 	var report *Report
-	err = runWithScratchSpace(ctx, func(ctx context.Context, load replay.LoadFunc) error {
+	restoreEpoch := func(ctx context.Context, load replay.LoadFunc) error {
 		replayed, err := origin.replayEpoch(ctx, view, load)
 		if err != nil {
 			return err
@@ -99,7 +99,8 @@ func (origin *Origin) Prepare(ctx context.Context, configuration *config.Config,
 		}
 		report, err = origin.writeRestore(ctx, view, target, replayed, configuration, options)
 		return err
-	})
+	}
+	err = view.repeatIfPruned(ctx, func() error { return runWithScratchSpace(ctx, restoreEpoch) })
 	if errors.Is(err, archive.ErrUnreadable) {
 		return nil, fmt.Errorf("%w\nRepeat the command. If the storage has lost an object for good, overwrite it with any content, "+
 			"so that it counts as damaged", err)

@@ -28,13 +28,22 @@ type Verification struct {
 // that the restore needs. The ledger may be running. The error names each missing or damaged object with its location.
 // It comes with a result if a restore would still lose nothing. configuration may be nil, and lossTime is as in [Options].
 func (origin *Origin) VerifyArchive(ctx context.Context, configuration *config.Config, lossTime time.Time) (*Verification, error) {
-	// maxDamageCount bounds the error of a location that fails during the verification.
-	const maxDamageCount = 1000
-	startTime := time.Now()
 	view, err := origin.findServedEpoch(ctx, configuration)
 	if err != nil {
 		return nil, err
 	}
+	var verification *Verification
+	err = view.repeatIfPruned(ctx, func() (err error) {
+		verification, err = origin.verifyEpoch(ctx, view, configuration, lossTime)
+		return err
+	})
+	return verification, err
+}
+
+func (origin *Origin) verifyEpoch(ctx context.Context, view *epochView, configuration *config.Config, lossTime time.Time) (*Verification, error) {
+	// maxDamageCount bounds the error of a location that fails during the verification.
+	const maxDamageCount = 1000
+	startTime := time.Now()
 	damage, err := view.FindDamage(ctx)
 	if err != nil {
 		return nil, err

@@ -196,6 +196,20 @@ func TestRemovalOfALocationSavesItsOnlyIntactSegment(t *testing.T) {
 	}
 }
 
+func TestNewLocationShowsALagUntilItHasTheHistory(t *testing.T) {
+	t.Parallel()
+	first, added := t.TempDir(), t.TempDir()
+	cluster := startWithDroppedHistory(t, first, t.TempDir())
+	testutil.Must(cluster.runCommand("admin", "archive", "add", added))
+	testutil.WaitUntil(t, "the new location has snapshots, and no lag", func() bool {
+		return len(testutil.Must(filepath.Glob(filepath.Join(added, "snapshots-*", "[0-9]*")))) > 0 &&
+			!slices.ContainsFunc(cluster.getRecoveredReport().Archive.Locations, func(location health.ArchiveLocation) bool { return location.LagMs > 0 })
+	})
+	if len(listHistoryObjects(added, "index")) == 0 {
+		t.Errorf("%s has no lag and no index of the history, expected those of %s", added, first)
+	}
+}
+
 func TestBackupAndRestoreRepairADamagedSegmentInTheirTarget(t *testing.T) {
 	t.Parallel()
 	first := t.TempDir()

@@ -11,4 +11,6 @@
   An independent loop for each location: a location that is not yet pruned would refill the pruned ones with obsolete objects.
 - **Cost:** A location of 9 GB takes 4.5 minutes to fill, and nothing is pruned meanwhile. After a restart, the nodes do not know what only a failed location has, so the others show no lag for it.
   The rate is fixed, so it does not protect a link that has less to spare.
+- **Measured:** A bucket was refilled with 157 MB over a loopback limited to 1 Gbit/s, beside one caller's enrollments, whose median was 16 to 19 ms before that. In three alternating pairs of runs,
+  the filling took 1.0 to 1.3 s without the limit, with medians of 189 to 235 ms. With it, it took 4.4 to 4.5 s, with medians of 18 to 21 ms, and maxima of 100 to 136 ms. The run on three sites was not repeated.
 - **Test:** `TestWorkingLocationsCatchUpWhileAnotherIsDownOrBeingFilled`, `TestBackfillNeedsAFailedLocationOnlyForItsOwnSegments`, `TestConcurrentBackfillsShareOneRateAndSaveNoIdleTime`.

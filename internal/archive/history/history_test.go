@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -282,6 +283,20 @@ func TestMergesSearchCanSkipALostObject(t *testing.T) {
 				return !slices.ContainsFunc(all, func(other *pomonav1.AccessRecord) bool { return proto.Equal(record, other) })
 			}; len(found) >= len(all) || len(found) < len(all)-32 || slices.ContainsFunc(found, isUnknown) {
 				t.Errorf("the search has found %d of %d records, expected all but some of one root's 32", len(found), len(all))
+			}
+			// A node that has confirmed no loss yet does so in one search.
+			var confirmedNames sync.Map
+			f.restart()
+			f.reader.IsLost = func(_ uint32, name string) bool {
+				_, isConfirmed := confirmedNames.Load(name)
+				return isConfirmed
+			}
+			f.reader.CheckObject = func(ctx context.Context, _ uint32, object *statev1.HistoryObject) {
+				check := Check{ReadsParts: true, ReportLoss: func(loss Loss) { confirmedNames.Store(loss.GetName(), true) }}
+				_ = f.openStore(0).CheckTree(ctx, []*statev1.HistoryObject{object}, check)
+			}
+			if response, err := listAccessLog(t.Context(), f.querySealing, query); err != nil || len(response.Records) != len(found) {
+				t.Errorf("the first search has found %d records with the error %v, expected %d", len(response.GetRecords()), err, len(found))
 			}
 			f.locations[0].isDown = true
 			if _, err := listAccessLog(t.Context(), f.querySealing, query); err == nil {

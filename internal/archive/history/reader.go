@@ -40,6 +40,9 @@ type Reader struct {
 	// IsLost, if set before the first query, reports whether a [Store.CheckTree] of all locations has found an object lost.
 	// A query's own reads prove nothing: a location without its mount, or behind a proxy, also lacks every object.
 	IsLost func(decisionGroup uint32, name string) bool
+	// CheckObject, if set with IsLost, runs that check on an object, or on an index and its parts. A query that skips lost
+	// objects calls it, because it would otherwise fail once for each of them.
+	CheckObject func(ctx context.Context, decisionGroup uint32, object *statev1.HistoryObject)
 
 	openStore func(decisionGroup uint32) Store
 	onDamage  func(decisionGroup uint32, object *statev1.HistoryObject)
@@ -128,11 +131,21 @@ func readObject[Value any](ctx context.Context, state *lookup, id objectID, owne
 	if slices.ContainsFunc(failures, repository.IsDamage) {
 		state.onDamage(state.store.DecisionGroup, owner)
 		if intact.err != nil && !slices.ContainsFunc(failures, func(err error) bool { return !repository.IsDamage(err) }) &&
-			state.IsLost != nil && state.IsLost(state.store.DecisionGroup, id.name) {
+			state.confirmLoss(ctx, id, owner) {
 			intact.err = lossError{intact.err}
 		}
 	}
 	return decodeCopy(id, intact, decode)
+}
+
+// confirmLoss takes an object of which the query has found no intact copy.
+func (state *lookup) confirmLoss(ctx context.Context, id objectID, owner *statev1.HistoryObject) bool {
+	if state.IsLost == nil {
+		return false
+	} else if state.skipsLost && state.CheckObject != nil && !state.IsLost(state.store.DecisionGroup, id.name) {
+		state.CheckObject(ctx, state.store.DecisionGroup, owner)
+	}
+	return state.IsLost(state.store.DecisionGroup, id.name)
 }
 
 // readCached returns a value that the caller must not modify.

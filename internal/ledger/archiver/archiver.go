@@ -8,6 +8,7 @@
 //	models.go       each decision group's leader writes the latest models
 //	pinned.go       the pinned models, and the answers that wait for them
 //	history.go      each decision group's leader seals and checks its history; any node reads it
+//	historycopy.go  when that history is copied, and the lag of a location that lacks it
 //	disk.go         the growth of the node's data directory
 //	maintenance.go  backfill, and pruning by the catalog's leader
 //	pacer.go        the rate of backfills
@@ -93,6 +94,8 @@ type Archiver struct {
 	// locations[i] has writer.Locations[i].
 	locations []*location
 	writer    archive.SegmentWriter
+	// historyCopiesByGroup has each decision group that this node leads.
+	historyCopiesByGroup map[sharding.GroupID]*historyCopies
 	// setupErr is why this node, as the catalog's leader, has not added the first locations.
 	setupErr error
 }
@@ -165,7 +168,7 @@ func New(
 	archiver := &Archiver{
 		configuration: configuration, host: host, placements: placements, logger: logger,
 		epoch: archive.Archive{Key: key, Epoch: settings.RestoreID}, writerID: archive.NewWriterID(settings.NodeID),
-		groups:  map[sharding.GroupID]*group{},
+		groups: map[sharding.GroupID]*group{}, historyCopiesByGroup: map[sharding.GroupID]*historyCopies{},
 		wakeups: make(chan struct{}, 1), fatalErrors: make(chan error, 1), snapshotSlot: make(chan struct{}, 1),
 	}
 	archiver.plainFilter, archiver.sampledFilter = archiver.newFilter(false), archiver.newFilter(true)
@@ -251,6 +254,7 @@ func (archiver *Archiver) GetStatus() *pomonav1.NodeArchiveStatus {
 	status.IsConfigurationOutdated = len(archiver.locations) > 0
 	for _, location := range archiver.locations {
 		locationStatus := location.getStatus(now)
+		locationStatus.LagMs = max(locationStatus.LagMs, uint64(archiver.getHistoryLagLocked(location, now).Milliseconds()))
 		for name, zone := range archiver.configuration.Ledger.Archive.Zones {
 			if filepath.Clean(archiver.resolveName(name)) == filepath.Clean(archiver.resolveName(location.Name)) {
 				locationStatus.Zone = zone

@@ -78,6 +78,9 @@ func (archiver *Archiver) initializeHistory() {
 	state.reader.IsLost = func(decisionGroup uint32, name string) bool {
 		return state.losses.hasLoss(sharding.MakeDecisionGroupID(decisionGroup), name)
 	}
+	state.reader.CheckObject = func(ctx context.Context, decisionGroup uint32, object *statev1.HistoryObject) {
+		archiver.repairObject(ctx, damagedObject{sharding.MakeDecisionGroupID(decisionGroup), object})
+	}
 }
 
 // CompleteQuery is [history.Reader.CompleteResult] for the decision group id.
@@ -155,11 +158,13 @@ func (archiver *Archiver) leadHistory(ctx context.Context, id sharding.GroupID) 
 	interval, copyWakeups := archiver.configuration.Ledger.Archive.GetSnapshotInterval(), make(chan struct{}, 1)
 	var running sync.WaitGroup
 	running.Go(func() {
-		for sleep(ctx, max(archive.FlushInterval, interval/passesPerSnapshot), copyWakeups) {
+		archiver.repeatCopy(ctx, id, copyWakeups, func() error {
 			// The status shows a location as lacking the history for as long as the copy takes.
 			check := history.Check{ReportDamage: func(err error) { recordResult(taskCopy, err) }}
-			recordResult(taskCopy, archiver.repairHistory(ctx, id, nil, check))
-		}
+			err := archiver.repairHistory(ctx, id, nil, check)
+			recordResult(taskCopy, err)
+			return err
+		})
 	})
 	running.Go(func() {
 		repeatScrub(ctx, interval, func(afterRead func(int)) {
@@ -271,11 +276,15 @@ func (archiver *Archiver) repairReadDamage(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case damaged := <-archiver.history.damaged:
-			check := history.Check{ReadsParts: true, ReportDamage: archiver.recordDamage}
-			if err := archiver.repairHistory(ctx, damaged.id, []*statev1.HistoryObject{damaged.object}, check); err != nil && ctx.Err() == nil {
-				archiver.logger.Error("a damaged part of the history was not repaired", "group", damaged.id, "error", flattenError(err))
-			}
+			archiver.repairObject(ctx, damaged)
 		}
+	}
+}
+
+func (archiver *Archiver) repairObject(ctx context.Context, damaged damagedObject) {
+	check := history.Check{ReadsParts: true, ReportDamage: archiver.recordDamage}
+	if err := archiver.repairHistory(ctx, damaged.id, []*statev1.HistoryObject{damaged.object}, check); err != nil && ctx.Err() == nil {
+		archiver.logger.Error("a damaged part of the history was not repaired", "group", damaged.id, "error", flattenError(err))
 	}
 }
 

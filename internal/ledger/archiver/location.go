@@ -25,7 +25,8 @@ const operationTimeout = 2 * time.Minute
 // location is one of the catalog's locations, as this node uses it.
 type location struct {
 	archive.Location
-	id uint64
+	id       uint64
+	openTime time.Time
 	// openErr is set instead of Store if this node cannot use the name.
 	openErr       error
 	hasCheckedKey atomic.Bool
@@ -67,6 +68,7 @@ func (archiver *Archiver) openLocation(listed *pomonav1.ArchiveLocation) *locati
 	}
 	return &location{
 		Location: archive.Location{Name: listed.Name, Store: store}, id: listed.Id, openErr: err, state: archive.LocationState{Name: listed.Name},
+		openTime: time.Now(),
 	}
 }
 

@@ -26,7 +26,7 @@ var (
 	indexesNumber    = getFieldNumber(&pomonav1.ResolvePatientsResponse{}, "patient_indexes")
 )
 
-// slotSample says that a shard had slotCount slots when its log ended at or before index.
+// slotSample says that a shard had at least slotCount slots when its log ended at index.
 type slotSample struct{ index, slotCount uint64 }
 
 // sampleSlots raises each shard's archivedSlotCount until ctx ends. Slots are assigned in order, and never reassigned.
@@ -37,7 +37,7 @@ func (archiver *Archiver) sampleSlots(ctx context.Context) {
 	for sleep(ctx, archive.FlushInterval/4, nil) {
 		for shard, sample := range samples {
 			group := archiver.groups[sharding.MakeShardID(uint32(shard))]
-			archiver.lockGate(group)
+			_, barrierIndex := archiver.lockGate(group)
 			isArchived, restorableIndex := group.gate.IsArchived(sample.index), group.gate.GetRestorableIndex()
 			if group.mutex.Unlock(); !isArchived {
 				// A node that has started during the outage has no earlier sample.
@@ -47,44 +47,50 @@ func (archiver *Archiver) sampleSlots(ctx context.Context) {
 				continue
 			}
 			group.archivedSlotCount.Store(max(group.archivedSlotCount.Load(), sample.slotCount))
-			if archiver.host.GetAppliedIndex(uint32(group.id)) <= sample.index {
+			if barrierIndex <= sample.index {
 				continue
 			}
-			slotCount, err := archiver.countSlots(group)
-			if index, _, positionErr := archiver.host.ReadAppliedPosition(ctx, uint32(group.id)); err == nil && positionErr == nil {
-				samples[shard] = slotSample{index, slotCount}
+			if sample, err := archiver.readSlotSample(group); err == nil {
+				samples[shard] = sample
 			}
 		}
 	}
 }
 
-func (archiver *Archiver) countSlots(shard *group) (slotCount uint64, err error) {
+// readSlotSample uses the barrier index, because the replica's applied index can lag its state machine.
+func (archiver *Archiver) readSlotSample(shard *group) (sample slotSample, err error) {
 	err = archiver.host.ReadLocal(uint32(shard.id), func(machine statestore.StateMachine) {
 		if _, isLedgerMachine := machine.(*versioned.Machine); isLedgerMachine {
-			slotCount = uint64(versioned.Unwrap(machine).(*budget.Shard).CountSlots())
+			sample.slotCount = uint64(versioned.Unwrap(machine).(*budget.Shard).CountSlots())
 		}
 	})
-	return slotCount, err
+	if err == nil {
+		_, sample.index, err = archiver.host.GetArchiveState(uint32(shard.id))
+	}
+	return sample, err
 }
 
 // boundArchivedSlots raises archivedSlotCount to the shard's slots, less one for each token of an enrollment after
 // restorableIndex. No other command of a running ledger adds a slot. It returns false if it must be repeated.
 func (archiver *Archiver) boundArchivedSlots(ctx context.Context, shard *group, restorableIndex uint64) bool {
-	// The log is read afterwards, so it has every enrollment that slotCount includes.
-	slotCount, err := archiver.countSlots(shard)
+	sample, err := archiver.readSlotSample(shard)
 	if err != nil {
 		return false
 	}
-	_, isDropped, err := archiver.host.StartLogRead(ctx, uint32(shard.id), restorableIndex).VisitEntries(ctx, func(commands [][]byte) bool {
+	slotCount := sample.slotCount
+	appliedIndex, isDropped, err := archiver.host.StartLogRead(ctx, uint32(shard.id), restorableIndex).VisitEntries(ctx, func(commands [][]byte) bool {
 		for _, command := range commands {
 			slotCount -= min(slotCount, uint64(len(findField(findField(command, enrollNumber), digestsNumber))/len(patient.Digest{})))
 		}
 		return true
 	})
-	if err == nil && !isDropped {
+	if err != nil || appliedIndex < sample.index {
+		// The read may have omitted an enrollment that the sample includes.
+		return false
+	} else if !isDropped {
 		shard.archivedSlotCount.Store(max(shard.archivedSlotCount.Load(), slotCount))
 	}
-	return err == nil
+	return true
 }
 
 // isArchivedResult reports whether a restore would give the marshalled result of a gated query the same meaning.

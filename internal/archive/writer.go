@@ -23,6 +23,8 @@ const (
 	minBytesPerSecond = 250_000
 	// maxPendingCount bounds the unanswered writes, and so the memory and threads, of a location that hangs.
 	maxPendingCount = 4
+	// maxCatchUpDuration is how long after its failure a location may still lack the writes of other nodes.
+	maxCatchUpDuration = 10 * time.Minute
 	// If a write takes slowWriteDuration, up to overlapCount overlap while calls wait. One more can still overtake them.
 	slowWriteDuration = 450 * time.Millisecond
 	overlapCount      = maxPendingCount - 1
@@ -66,6 +68,8 @@ type LocationState struct {
 	err          error
 	answeredTime time.Time
 	pending      []*Write
+	// These are of the latest success, and of the latest attempt that has failed or stalled.
+	successTime, failureTime time.Time
 	// missTime is the start of the oldest write that the location lacks, and that no running backfill covers.
 	// backfillMissTime is the same for those that it does cover.
 	missTime, backfillMissTime time.Time
@@ -126,12 +130,16 @@ func (writer *SegmentWriter) FinishAttempt(write *Write, location *LocationState
 	if !write.startTime.Before(location.answeredTime) {
 		location.err, location.answeredTime = err, write.startTime
 	}
+	if err != nil || now.Sub(write.startTime) >= stallTimeout+write.transferDuration {
+		location.failureTime = now
+	}
 	if err != nil {
 		if location.isDegraded = true; write.hasSegment {
 			location.RecordMiss(write.startTime)
 		}
 		return
 	}
+	location.successTime = now
 	if write.successes = append(write.successes, location); len(write.successes) == 1 {
 		write.firstSuccessTime = now
 	}
@@ -188,6 +196,16 @@ func (writer *SegmentWriter) CanBackfill(target *LocationState, readable []*Loca
 			return slices.ContainsFunc(set.locations, func(location *LocationState) bool { return slices.Contains(locations, location) })
 		}
 		return !set.startTime.Before(target.backfillMissTime) && hasCopyIn(writer.Locations) && !hasCopyIn(readable)
+	})
+}
+
+// CanCompare reports whether readable can be expected to have the other nodes' segments too. If it omits locations, one of its
+// own must have worked for maxCatchUpDuration, or since this writer's start, when each of those was last seen to work.
+func (writer *SegmentWriter) CanCompare(readable []*LocationState) bool {
+	return slices.ContainsFunc(readable, func(source *LocationState) bool {
+		return !slices.ContainsFunc(writer.Locations, func(other *LocationState) bool {
+			return !slices.Contains(readable, other) && (other.successTime.IsZero() || other.successTime.Sub(source.failureTime) < maxCatchUpDuration)
+		})
 	})
 }
 

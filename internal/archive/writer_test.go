@@ -205,3 +205,24 @@ func TestWaitingCallDoesNotQueueBehindTheWriteOfASlowLocation(t *testing.T) {
 	startWrite(0)
 	checkDelay(true, FlushInterval)
 }
+
+func TestComparisonNeedsALocationThatOutlivedTheFailedOne(t *testing.T) {
+	f := newWriterFixture(t)
+	checkComparison := func(expected bool) {
+		t.Helper()
+		if canCompare := f.CanCompare([]*LocationState{f.second}); canCompare != expected || !f.CanCompare(f.Locations) {
+			t.Errorf("CanCompare is %v without the first location, expected %v, and true with both", canCompare, expected)
+		}
+	}
+	f.startWrite(0, f.second)
+	checkComparison(false)
+	f.startWrite(time.Second, f.first, f.second)
+	checkComparison(true)
+	f.FinishAttempt(f.startWrite(time.Second, f.first), f.second, errTestFull, f.now)
+	f.startWrite(time.Second, f.first, f.second)
+	checkComparison(false)
+	f.startWrite(maxCatchUpDuration, f.second)
+	checkComparison(false)
+	f.startWrite(0, f.first, f.second)
+	checkComparison(true)
+}

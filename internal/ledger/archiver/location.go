@@ -39,6 +39,8 @@ type location struct {
 	state archive.LocationState
 	// maintenanceErr is the result of the latest backfill or pruning.
 	maintenanceErr error
+	// awaitsComparison is set while the location's lag stands for other nodes' segments, which it may lack.
+	awaitsComparison bool
 	// hasLoggedFailure is set from a logged failure to the logged recovery.
 	hasLoggedFailure bool
 	// markerIDs are those of the latest check.

@@ -27,16 +27,14 @@ const (
 // object instead, also periodically, because a node that has restarted does not know what it missed. It also prunes.
 func (archiver *Archiver) runMaintenance(ctx context.Context) {
 	catalog, passInterval := archiver.groups[sharding.Catalog], archiver.configuration.Ledger.Archive.GetSnapshotInterval()/passesPerSnapshot
-	passTime, isCompared := time.Now(), map[*location]bool{}
+	passTime := time.Now()
+	var compared []*location
 	for pause := archive.FlushInterval; sleep(ctx, pause, nil); {
 		catalog.mutex.Lock()
 		leadsCatalog, startTime := catalog.isLeading, time.Now()
 		catalog.mutex.Unlock()
 		isFullPass := leadsCatalog && startTime.Sub(passTime) >= passInterval
 		locations, working := archiver.listWorkingLocations()
-		if !leadsCatalog {
-			clear(isCompared)
-		}
 		errs := make([]error, len(locations))
 		if isFullPass {
 			// Pruning comes first, so that the backfill copies nothing obsolete.
@@ -48,12 +46,16 @@ func (archiver *Archiver) runMaintenance(ctx context.Context) {
 			passTime = time.Now()
 		}
 		archiver.mutex.Lock()
+		// A new leader does not know what a location lacks, or what one that returns has alone. So each shows a lag until it is compared.
+		hasNewSource := slices.ContainsFunc(locations, func(location *location) bool { return !slices.Contains(compared, location) })
 		for _, location := range locations {
-			// A new leader does not know what a location lacks, so it shows a lag until it has compared it with the working ones.
-			if leadsCatalog && !isCompared[location] {
-				isCompared[location] = true
+			if leadsCatalog && hasNewSource {
+				location.awaitsComparison = true
 				location.state.RecordMiss(startTime)
 			}
+		}
+		if compared = nil; leadsCatalog {
+			compared = locations
 		}
 		targets := archiver.locations
 		archiver.mutex.Unlock()
@@ -135,7 +137,8 @@ func (archiver *Archiver) backfillLocation(ctx context.Context, location *locati
 	}
 	// A damaged object is reported, and cannot be copied.
 	hasFailed := err != nil && !errors.Is(err, repository.ErrCorrupt)
-	location.state.FinishBackfill(!hasFailed && archiver.writer.CanBackfill(&location.state, states))
+	location.awaitsComparison = location.awaitsComparison && copiesAll && (hasFailed || !archiver.writer.CanCompare(states))
+	location.state.FinishBackfill(!hasFailed && !location.awaitsComparison && archiver.writer.CanBackfill(&location.state, states))
 	if hasFailed {
 		location.state.RecordMiss(startTime)
 		// The location that has failed reports its own error, which is not the target's.

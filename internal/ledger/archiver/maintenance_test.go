@@ -31,13 +31,13 @@ func TestWorkingLocationsCatchUpWhileAnotherIsDownOrBeingFilled(t *testing.T) {
 	// No periodic comparison is due during the test.
 	f := startFixture(t, localcluster.Options{ArchiveLocations: []string{bucket.location, second.path, third}, SnapshotIntervalS: 24 * 3600})
 	f.enrollPatients(0, 2)
+	f.waitUntilLeadersGather()
 	f.waitUntilCaughtUp()
-	f.killLedger()
+	// The leaders are lost together with a location.
+	leader := f.LedgerNodes[f.getReport().Groups[0].LeaderNodeID-1]
 	path := deleteFirstSegment(t, second.target)
 	bucket.isHung.Store(true)
-	for _, node := range f.LedgerNodes {
-		testutil.RequireNoError(t, node.Start())
-	}
+	testutil.RequireNoError(t, leader.Kill())
 	f.enrollPatients(2, 4)
 	f.waitUntilCopiedWithoutLag(path, 1)
 	f.waitUntilLeadersGather()
@@ -52,9 +52,28 @@ func TestWorkingLocationsCatchUpWhileAnotherIsDownOrBeingFilled(t *testing.T) {
 	bucket.isHung.Store(false)
 	testutil.WaitUntil(t, "the bucket's backfill is blocked", bucket.hasBlocked.Load)
 	second.setMounted(t, false)
-	f.waitForFailures(1)
+	testutil.WaitUntil(t, "both nodes report the unmounted location", func() bool { return len(f.getReport().Archive.Locations[1].FailedNodeIDs) == 2 })
 	f.enrollPatients(5, 6)
 	names = testutil.Must(filepath.Glob(filepath.Join(third, "log-0", "[0-9]*")))
 	second.setMounted(t, true)
 	f.waitUntilCopiedWithoutLag(strings.Replace(names[len(names)-1], third, second.target, 1), 1)
+}
+
+func TestRestartedLedgerShowsALagUntilItHasReadAnAbsentLocation(t *testing.T) {
+	t.Parallel()
+	first, second := newMount(t), t.TempDir()
+	// No periodic comparison is due during the test.
+	f := startFixture(t, localcluster.Options{ArchiveLocations: []string{first.path, second}, SnapshotIntervalS: 24 * 3600})
+	f.enrollPatients(0, 2)
+	f.waitUntilCaughtUp()
+	f.killLedger()
+	path := deleteFirstSegment(t, second)
+	first.setMounted(t, false)
+	for _, node := range f.LedgerNodes {
+		testutil.RequireNoError(t, node.Start())
+	}
+	f.enrollPatients(2, 3)
+	testutil.WaitUntil(t, "the second location's lag outlasts several passes", func() bool { return f.getReport().Archive.Locations[1].LagMs > 4000 })
+	first.setMounted(t, true)
+	f.waitUntilCopiedWithoutLag(path, 1)
 }

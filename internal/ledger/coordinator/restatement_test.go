@@ -70,6 +70,10 @@ func TestKeptTokenAwaitsItsDuplicatesRestatement(t *testing.T) {
 			// The kept token's row lacks the duplicate's value.
 			testutil.Must(ledger.enrollToken("south", highPolicy, 0, 0))
 			ledger.expectUnrestated(true, 0, 1)
+			// The confirmation for the kept token's hospital says nothing of the duplicate's.
+			testutil.RequireNoError(t, ledger.ConfirmPriorSpend(t.Context(), &statev1.ConfirmPriorSpend{Hospital: "north"}))
+			ledger.finishMoves()
+			ledger.expectUnrestated(true, 0, 1)
 			testutil.RequireNoError(t, ledger.ConfirmPriorSpend(t.Context(), &statev1.ConfirmPriorSpend{All: true}))
 			if runMove(); !ledger.moveDuplicates() {
 				t.Error("the migration is unfinished, expected no duplicate to move")

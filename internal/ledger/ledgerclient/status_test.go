@@ -66,17 +66,18 @@ func (sides partitionedNodes) newClient() *Client {
 
 func TestStatusAndReadinessComeFromTheSideWithAQuorum(t *testing.T) {
 	// Silent nodes cost one probe, and all other views one search.
-	maxDuration := largeCall.silenceTimeout + probeTimeout + leaderSearchDuration
+	silenceDuration := largeCall.silenceTimeout + probeTimeout
 	for name, testCase := range map[string]struct {
 		sides          partitionedNodes
 		expectsReady   bool
 		expectedCutOff string
+		maxDuration    time.Duration
 	}{
-		"asked in the minority":  {partitionedNodes{"ab", "cde"}, true, "ab"},
-		"asked in the majority":  {partitionedNodes{"abc", "de"}, true, "de"},
-		"no side has a majority": {partitionedNodes{"a", "bc", "d"}, false, "ad"},
-		"no link works":          {partitionedNodes{"a", "b", "c", "d", "e"}, false, "bcde"},
-		"the majority is down":   {partitionedNodes{"ab"}, false, ""},
+		"asked in the minority":  {partitionedNodes{"ab", "cde"}, true, "ab", leaderSearchDuration},
+		"asked in the majority":  {partitionedNodes{"abc", "de"}, true, "de", leaderSearchDuration},
+		"no side has a majority": {partitionedNodes{"a", "bc", "d"}, false, "ad", silenceDuration + leaderSearchDuration},
+		"no link works":          {partitionedNodes{"a", "b", "c", "d", "e"}, false, "bcde", 2 * leaderSearchDuration},
+		"the majority is down":   {partitionedNodes{"ab"}, false, "", silenceDuration},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
@@ -86,9 +87,10 @@ func TestStatusAndReadinessComeFromTheSideWithAQuorum(t *testing.T) {
 					cutOff += node.Address
 				}
 			}
-			if duration := time.Since(startTime); status.Ready != testCase.expectsReady || cutOff != testCase.expectedCutOff || duration > maxDuration {
+			if duration := time.Since(startTime); status.Ready != testCase.expectsReady || cutOff != testCase.expectedCutOff ||
+				duration > testCase.maxDuration {
 				t.Errorf("%s: status is %v after %v, expected ready %t and the nodes %q to be cut off within %v",
-					name, status, duration, testCase.expectsReady, testCase.expectedCutOff, maxDuration)
+					name, status, duration, testCase.expectsReady, testCase.expectedCutOff, testCase.maxDuration)
 			}
 			problems := testutil.Must(testCase.sides.newClient().GetReadiness(t.Context(), &pomonav1.GetReadinessRequest{})).Problems
 			if (len(problems) == 0) != testCase.expectsReady {

@@ -64,11 +64,12 @@ func TestNodeWindowGrowsWithItsBacklog(t *testing.T) {
 		const commandCount = 40 * backlogDivisor
 		command := windowCommand{sizeBytes: nodeWindowBytes, applyDuration: time.Second}
 		delays := runWindowCommands(t, slices.Repeat([]windowCommand{command}, commandCount))
-		// A fixed window would start one command in each step.
+		// The backlog falls by a factor of e in each backlogDivisor steps, so by 46% in 30. A fixed window would start one command in each.
+		const minEarlyCount = commandCount * 44 / 100
 		earlyCount := len(slices.DeleteFunc(slices.Clone(delays), func(delay time.Duration) bool { return delay >= maxNodeWindowDelay }))
-		if earlyCount < commandCount/3 || slices.Max(delays) != maxNodeWindowDelay {
+		if earlyCount < minEarlyCount || slices.Max(delays) != maxNodeWindowDelay {
 			t.Errorf("%d commands start before the longest delay of %v, expected at least %d and %v",
-				earlyCount, slices.Max(delays), commandCount/3, maxNodeWindowDelay)
+				earlyCount, slices.Max(delays), minEarlyCount, maxNodeWindowDelay)
 		}
 	})
 }

@@ -142,10 +142,14 @@ func TestLongPollsLeaveRoomForOtherCalls(t *testing.T) {
 	server.idleTime.Store(0)
 	server.checkAdmittedCount(t, principal, 0, 4, resource)
 	server.procedure = otherProcedure
-	// A refused poll counts as a call until its response has been sent.
-	for range 7 {
+	// The caller's share is 8 calls. Each of the 3 refused polls counts as one until its response has been sent.
+	for range 5 {
+		checkError(t, server.startCall(t, principal, 0), "")
+	}
+	for range 3 {
 		server.waitForAdmission(t, principal, 0)
 	}
+	server.checkAdmittedCount(t, principal, 0, 0, resource)
 	server.finishCalls()
 	server.procedure = awaitProcedure
 	server.waitForAdmission(t, principal, 0)

@@ -7,9 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/pomona-consortium/pomona/internal/privacy/quantization"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/study/studyspec"
+	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 const fileWithoutClipNorm = `name = "heart"
@@ -172,6 +175,7 @@ func FuzzParseDocument(f *testing.F) {
 	f.Add(minimalFile + "optimizer = {momentum = 0.5, a = {b = [1]}}\n[[c.d]]\n")
 	f.Add(minimalFile + "[evaluation]\ngroup_by = { sex = [\"F\", \"M\"], \"age band\" = [\"<65\", \"≥65\"] }\n")
 	f.Add(statisticsFile)
+	f.Add(minimalFile + "description = '''\n\"A\"\n\tB\\'''\n[data]\ntable = \"visits\"\ncolumns = [\"age\", \"sex\"]\nwhere = \"sex == 'F'\"\n")
 	initialModel := newTestModel(f)
 	parseSpec := func(text string) (*studyspec.Spec, error) {
 		file, err := parseDocument([]byte(text))
@@ -185,17 +189,18 @@ func FuzzParseDocument(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		spec, err := parseSpec(text)
-		// TestListedStatisticsRestateTheFile covers those. %q is not TOML for all free text.
-		if err != nil || spec.GetData() != nil || spec.GetDescription() != "" {
+		// TestListedStatisticsRestateTheFile covers statistics, whose settings have other keys than their file.
+		if err != nil || spec.IsStatistics() {
 			return
 		}
 		restated := "initial_weights = \"w\"\n"
 		for _, setting := range ListSettings(spec.StudySpec) {
-			format := "%s = %v\n"
-			if _, isText := setting.Value.(string); isText {
-				format = "%s = %q\n"
+			switch setting.Value.(type) {
+			case string, []any:
+				restated += setting.Key + strings.TrimPrefix(string(testutil.Must(toml.Marshal(map[string]any{"key": setting.Value}))), "key")
+			default:
+				restated += fmt.Sprintf("%s = %v\n", setting.Key, setting.Value)
 			}
-			restated += fmt.Sprintf(format, setting.Key, setting.Value)
 		}
 		if second, err := parseSpec(restated); err != nil || second.Hash != spec.Hash {
 			t.Fatalf("restated file %q has another hash, or error %v", restated, err)

@@ -41,6 +41,18 @@ func TestSpendAndQueueMatchTheLedger(t *testing.T) {
 	other := identity.Principal{Role: identity.RoleResearcher, Name: "other"}
 	result := newCollector(fixture.cluster.NewClient(other.String()), other).collectSnapshot(ctx)
 	checkEqual(t, "projects and queued studies for another researcher", []int{len(result.Projects), len(result.Queue)}, []int{0, 0})
+
+	// A study's spend counts for its project once its grant has returned.
+	for _, study := range []string{"lung", "heart"} {
+		testutil.Must(fixture.admin.SetStudyState(ctx, &pomonav1.SetStudyStateRequest{Study: study, State: pomonav1.StudyState_STUDY_STATE_STOPPED}))
+	}
+	var balance common.ProjectBalance
+	testutil.WaitUntil(t, "the grants have returned", func() bool {
+		balance = fixture.collectSnapshot().Projects[0].Balances[0]
+		return balance.GrantedShare == 0
+	})
+	checkEqual(t, "balance after the studies' end", balance,
+		common.ProjectBalance{Policy: "standard", SpentShare: spentShare, RemainingShare: new(0.5 - spentShare)})
 }
 
 func TestProjectsOutlastACatalogOutage(t *testing.T) {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -137,12 +138,18 @@ func TestPostponementEndsBeforeTrainingStarts(t *testing.T) {
 
 // Without this rule, one stall of 15 s fails five short rounds, and ends the participation.
 func TestDropoutCountsOnceInEachUploadTimeout(t *testing.T) {
-	for timing, expectedCounts := range map[Timing][2]int{{}: {1, 0}, {TrainingTime: time.Second}: {0, 1}} {
+	for timing, expectedCounts := range map[Timing][2]int{{}: {2, 0}, {TrainingTime: time.Second}: {0, 2}} {
 		fixture := newTimedFixture(t, 1, timing)
 		study := fixture.openStudy()
-		for round, isDeclared := range []bool{true, false} {
+		var firstUpdate *Update
+		for round, isDeclared := range []bool{true, false, false, true} {
+			// Only the first deadline passes. If an uncounted dropout set another, a trainer that always fails would never leave.
+			if isDeclared && firstUpdate != nil {
+				firstUpdate.uploadDeadline = time.Now()
+			}
 			fixture.announceRound(study, uint64(round+1), nil)
 			update := testutil.Must(testutil.Must(study.AwaitAttempt(t.Context())).Join(t.Context(), listEvenPatients(2)))
+			firstUpdate = cmp.Or(firstUpdate, update)
 			if sendDelay := fixture.lastJoin.Load().GetSendDelay(); (sendDelay != nil) != isDeclared {
 				t.Errorf("%+v: round %d has the send_delay %v, expected one: %t", timing, round+1, sendDelay, isDeclared)
 			}
@@ -152,7 +159,7 @@ func TestDropoutCountsOnceInEachUploadTimeout(t *testing.T) {
 			})
 		}
 		if counts := [2]int{int(study.trainer.lateCount.Load()), study.trainer.attempts.failedAttemptCount}; counts != expectedCounts {
-			t.Errorf("%+v: lateCount and failedAttemptCount are %v after one stall, expected %v", timing, counts, expectedCounts)
+			t.Errorf("%+v: lateCount and failedAttemptCount are %v after two upload timeouts, expected %v", timing, counts, expectedCounts)
 		}
 	}
 }

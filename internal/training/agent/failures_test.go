@@ -294,8 +294,10 @@ func TestLongStallIsChargedOnlyIfUnsampledPatientsAreSkipped(t *testing.T) {
 					sealCount++
 				}
 			})
-			// The next round starts after this one's upload deadline.
-			update.uploadDeadline = time.Now()
+			// After a dropout, the next round starts after this one's upload deadline. A charged failure counts in every round.
+			if !testCase.skipUnsampled {
+				update.uploadDeadline = time.Now()
+			}
 		}
 		if roundCount != testCase.expectedRoundCount || sealCount != testCase.expectedSealCount {
 			t.Errorf("%+v: the agent joined %d rounds and sealed %d updates", testCase, roundCount, sealCount)

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,7 +38,10 @@ const (
 	patientsPerHospital = 100
 	parameterCount      = 40
 	testTimeout         = time.Minute
-	trainingSeconds     = 1.5
+	// trainingSeconds exceeds an aggregator's lease, so a stall that makes a program late would end the attempt anyway.
+	trainingSeconds = 6
+	// shortTrainingSeconds is for the tests of lateness.
+	shortTrainingSeconds = 1.5
 )
 
 // testAgent is one hospital's daemon, in the test's process.
@@ -289,15 +293,27 @@ func finishEmptyRound(sessions []testSession) {
 
 func TestDaemon(t *testing.T) {
 	cluster := startTestCluster(t)
-	t.Run("training and evaluation", cluster.testTrainingAndEvaluation)
 	t.Run("invalid requests", cluster.testInvalidRequests)
 	t.Run("round limit", cluster.testRoundLimit)
-	t.Run("revocation", cluster.testRevocation)
-	t.Run("disconnection while joining", cluster.testDisconnectionWhileJoining)
-	t.Run("round limit before the next slot", cluster.testRoundLimitBeforeNextSlot)
 	t.Run("shutdown with a locked account", cluster.testShutdownWithLockedAccount)
 	t.Run("socket", cluster.testSocket)
 	t.Run("proxy", cluster.testProxy)
+	// These restart no agent, and mostly wait for send times.
+	runParallelSubtests(t, map[string]func(*testing.T){
+		"training and evaluation":          cluster.testTrainingAndEvaluation,
+		"revocation":                       cluster.testRevocation,
+		"disconnection while joining":      cluster.testDisconnectionWhileJoining,
+		"round limit before the next slot": cluster.testRoundLimitBeforeNextSlot,
+	})
+}
+
+func runParallelSubtests(t *testing.T, testsByName map[string]func(*testing.T)) {
+	for name, test := range testsByName {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t)
+		})
+	}
 }
 
 func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
@@ -311,6 +327,7 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 	gradient := make([]float32, parameterCount)
 	gradient[0] = 1000
 	requestRound(sessions)
+	var batchDurations []time.Duration
 	for _, session := range sessions {
 		batch := requestBatch{session: session}
 		add := request{Operation: "add_gradient", payload: appendValues(nil, gradient)}
@@ -324,7 +341,13 @@ func (cluster *testCluster) testTrainingAndEvaluation(t *testing.T) {
 		batch.addRequest(newClippedSumRequest([]client.PatientIndex{add.Patient}, 0), "already added")
 		batch.addRequest(request{Operation: "add_clipped_sum", PatientCount: 2, payload: make([]byte, 4)}, "patient_count is 2, expected 0 to 1")
 		batch.addRequest(request{Operation: "finish"}, "")
+		startTime := time.Now()
 		batch.sendRequests()
+		batchDurations = append(batchDurations, time.Since(startTime))
+	}
+	// A delay in each request slows every batch, and a stall of the machine only one.
+	if maxDuration := time.Duration(shortTrainingSeconds*float64(time.Second)) / hospitalCount; slices.Min(batchDurations) > maxDuration {
+		t.Errorf("the batches took %v, expected at least one within %v", batchDurations, maxDuration)
 	}
 	requestRound(sessions)
 	for number, session := range sessions {
@@ -426,7 +449,7 @@ func (cluster *testCluster) testRoundLimit(t *testing.T) {
 }
 
 func (cluster *testCluster) testRevocation(t *testing.T) {
-	cluster.createStudy(t, &pomonav1.StudySpec{Name: "revoke", RoundCount: 1}, 4*time.Second, 5*time.Second)
+	cluster.createStudy(t, &pomonav1.StudySpec{Name: "revoke", RoundCount: 1}, 8*time.Second, 20*time.Second)
 	sessions := cluster.startSessions(t, "revoke")
 	requestRound(sessions)
 	sessions[0].addClippedSum(sessions[0].waitForPatients(), 0, "")

@@ -22,14 +22,14 @@ import (
 
 func (cluster *testCluster) testStalledProgram(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "stalled", RoundCount: 1, SamplingRate: 0.5}, 2*time.Second, 5*time.Second)
-	running := cluster.startSessions(t, "stalled")[1:]
+	running := cluster.startShortSessions(t, "stalled", false)[1:]
 	requestRound(running)
 	finishEmptyRound(running)
 	cluster.expectFirstAgentUncharged(t, "stalled")
 }
 
 func (cluster *testCluster) testDisconnectionWhileJoining(t *testing.T) {
-	cluster.createStudy(t, &pomonav1.StudySpec{Name: "left", RoundCount: 1, SamplingRate: 0.5}, 4*time.Second, 6*time.Second)
+	cluster.createStudy(t, &pomonav1.StudySpec{Name: "left", RoundCount: 1, SamplingRate: 0.5}, 8*time.Second, 20*time.Second)
 	sessions := cluster.startSessions(t, "left")
 	requestRound(sessions[:1])
 	testutil.WaitUntil(t, "an attempt is open", func() bool {
@@ -84,7 +84,7 @@ func (cluster *testCluster) testFailingProgram(t *testing.T) {
 // The first program stays in round 1 until round 2 is released, and then must not get that expired round.
 func (cluster *testCluster) testLateProgram(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "late", RoundCount: 3, SamplingRate: 0.5}, 2*time.Second, 5*time.Second)
-	sessions := cluster.startSkippingSessions(t, "late")
+	sessions := cluster.startShortSessions(t, "late", true)
 	requestRound(sessions)
 	sessions[0].waitForPatients()
 	finishEmptyRound(sessions[1:])

@@ -16,25 +16,20 @@ import (
 func TestTiming(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t)
-	for name, test := range map[string]func(*testing.T){
+	runParallelSubtests(t, map[string]func(*testing.T){
 		"sampling coins":             cluster.testSamplingCoins,
 		"unfinished patients":        cluster.testUnfinishedPatients,
 		"skipped unsampled patients": cluster.testDisconnectionWithSecretSample,
 		"stalled program":            cluster.testStalledProgram,
 		"failing program":            cluster.testFailingProgram,
 		"late program":               cluster.testLateProgram,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t)
-		})
-	}
+	})
 }
 
-// startSkippingSessions starts sessions that get only the sampled patients.
-func (cluster *testCluster) startSkippingSessions(t *testing.T, study string) (sessions []testSession) {
+// startShortSessions declares shortTrainingSeconds. With skipUnsampled, the sessions get only the sampled patients.
+func (cluster *testCluster) startShortSessions(t *testing.T, study string, skipUnsampled bool) (sessions []testSession) {
 	for _, agent := range cluster.agents {
-		settings := request{ProtocolVersion: protocolVersion, TrainingSeconds: trainingSeconds, SkipUnsampled: true}
+		settings := request{ProtocolVersion: protocolVersion, TrainingSeconds: shortTrainingSeconds, SkipUnsampled: skipUnsampled}
 		sessions = append(sessions, agent.startSessionWith(t, study, settings, ""))
 	}
 	return sessions
@@ -72,7 +67,7 @@ func (cluster *testCluster) testSamplingCoins(t *testing.T) {
 // The first program leaves two patients unfinished, and the second one, after which it asks for no other round.
 func (cluster *testCluster) testUnfinishedPatients(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "unfinished", RoundCount: 2}, 2*time.Second, 5*time.Second)
-	sessions := cluster.startSessions(t, "unfinished")
+	sessions := cluster.startShortSessions(t, "unfinished", false)
 	requestRound(sessions)
 	for number, session := range sessions {
 		session.addClippedSum(session.waitForPatients()[max(2-number, 0):], 0, "")
@@ -93,7 +88,7 @@ func (cluster *testCluster) testUnfinishedPatients(t *testing.T) {
 
 func (cluster *testCluster) testDisconnectionWithSecretSample(t *testing.T) {
 	cluster.createStudy(t, &pomonav1.StudySpec{Name: "sampled", RoundCount: 1, SamplingRate: 0.5}, 3*time.Second, 6*time.Second)
-	sessions := cluster.startSkippingSessions(t, "sampled")
+	sessions := cluster.startShortSessions(t, "sampled", true)
 	requestRound(sessions)
 	patients, coins := sessions[0].waitForCoins()
 	if len(patients) < 15 || len(patients) > 85 || slices.Contains(coins, false) {

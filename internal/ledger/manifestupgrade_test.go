@@ -242,6 +242,15 @@ func TestStartingServerPrefersANodeThatReachesTheCatalog(t *testing.T) {
 	checkEqual(t, "confirmed sequence", follower.Manifests.GetManifest().Sequence, 2)
 }
 
+// This test shows an open bug, and is expected to fail: a node that leads a shard cannot know that it has missed a publication.
+func TestNodeWithoutTheCatalogConfirmsNoEarlierManifest(t *testing.T) {
+	t.Parallel()
+	follower, ledger := startNodeWithoutCatalog(t)
+	testutil.WaitUntil(t, "the node confirms a manifest", func() bool { return follower.FetchManifest(t.Context(), ledger.staleNode) == nil })
+	sequence := follower.Manifests.GetManifest().Sequence
+	testutil.ExpectFailure(t, sequence == 1, "the server has confirmed manifest %d, expected 2", sequence)
+}
+
 // A node cannot tell a catalog that is down from one that has published without it, and rounds continue without the catalog.
 // So the publication names the nodes that it missed, and their callers catch up once those reach the catalog.
 func TestNodeThatMissesAPublicationIsReportedAndCatchesUp(t *testing.T) {

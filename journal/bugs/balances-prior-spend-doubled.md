@@ -13,7 +13,7 @@ stored, and applied when the values are summed.
 
 **Not fixed.** A value that version 2 has already doubled stays doubled. That version stored each token's highest value without its time, and an
 access record has no amount. So 4 for the kept token after the merge, which is a total of 4, left the same state as 4 before it, which is a total of 8.
-Lowering the first would understate the second. `TestUpgradeCorrectsAValueDoubledForADuplicate` is the expected failure.
+Lowering the first would understate the second. `TestValueThatIsRestatedForTheKeptTokenCountsOnce` is the expected failure.
 
 **Test.** `TestRepeatedValuesOfMergedTokensAreNoConflict`, `TestDeclarationsGiveTheDocumentedTotalInAnyOrder` and
 `TestPersonsMatchTheReferenceModel`.

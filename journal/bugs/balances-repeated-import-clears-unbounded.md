@@ -12,4 +12,4 @@ patient's order or above. [prior-spend-function.md](../prior-spend-function.md) 
 because the order was not stored.
 
 **Test.** `TestDeclarationsGiveTheDocumentedTotalInAnyOrder` and `TestRandomDeclarationsCommute`.
-`TestUpgradeCorrectsTotalsOfSecondVersion` is the expected failure for a flag that version 2 has cleared.
+`TestCorrectionEndsTheWrongTotalsOfSecondVersion` covers a flag that version 2 has cleared.

@@ -24,4 +24,4 @@ No rule can pass both this bug's test and that of [the raised value](operator-up
 **Cost.** A raise under version 2, or a lower value, stays added to the hospital's own old value until it imports that value again.
 
 **Test.** `TestConversionKeepsTheTotalOfSecondVersion` and `TestDeclarationsGiveTheDocumentedTotalInAnyOrder`.
-`TestHospitalsValueIsAddedToOperatorsFirstVersionValue` and `TestRaiseReplacesFirstVersionValueOfAPatientAtTwoHospitals` are expected to fail.
+`TestHospitalsValueIsAddedToOperatorsFirstVersionValue` and `TestRaiseAtTwoHospitalsIsAddedUntilItsRepetitionOrCorrection` are expected to fail.

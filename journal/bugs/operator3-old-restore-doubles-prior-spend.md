@@ -15,6 +15,6 @@ which later declarations were added.
   `TestNewValueIsAddedToALostTotalOfSecondVersion` is the expected failure.
 - For a patient whom version 2 enrolled again, the undeclared part left the balance like a transaction's cost. It depends on the first import's value,
   which later imports overwrite and no access record has. The shard cannot tell it from true spend, so a refund could lower that.
-  `TestUpgradeCorrectsAValueDoubledAfterARestore` is the expected failure.
+  `TestUpgradeGivesTheTruePriorSpendWithoutACorrection` is the expected failure.
 
 **Test.** `TestLostTotalOfSecondVersionIsALowerBound`.

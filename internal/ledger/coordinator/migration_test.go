@@ -31,7 +31,7 @@ func (ledger *memoryLedger) migrateShards() {
 	}
 }
 
-func TestUpgradeCorrectsAValueDoubledForADuplicate(t *testing.T) {
+func TestCorrectionVoidsAValueDoubledForADuplicate(t *testing.T) {
 	ledger := newEnrolledLedger(t, clusterversion.Third-1, 2)
 	ledger.mustImport("north", 1, 4)
 	ledger.mergeAtSecondVersion(0, 1, 4, 0)

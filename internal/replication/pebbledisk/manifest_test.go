@@ -86,3 +86,33 @@ func TestOpenRefusesDamageToTheManifestsLastRecord(t *testing.T) {
 		}
 	}
 }
+
+// This test shows an open bug, and is expected to fail: Pebble rewrites a damaged manifest, and deletes the tables that it has lost.
+func TestOpenRefusesDamageThatAnEarlierReleaseHasOpened(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	openDisk := func() (*Disk, error) {
+		return Open(fileSystem, "data", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	}
+	disk := testutil.Must(openDisk())
+	disk.Write(storage.Batch{{Kind: storage.OperationSet, Key: []byte("key"), Value: []byte("value")}}, true)
+	testutil.RequireNoError(t, disk.Close())
+	// This start flushes the key to a table.
+	disk = testutil.Must(openDisk())
+	options := &pebble.Options{FS: fileSystem, Comparer: disk.options.Comparer, Logger: disk.options.Logger}
+	testutil.RequireNoError(t, disk.Close())
+	path := testutil.Must(pebble.Peek("data", fileSystem)).ManifestFilename
+	damaged := testutil.Must(readFile(fileSystem, path))
+	damaged[len(damaged)-1] ^= 1
+	file := testutil.Must(fileSystem.Create(path, vfs.WriteCategoryUnspecified))
+	testutil.Must(file.Write(damaged))
+	testutil.RequireNoError(t, file.Close())
+	// An earlier release opened the store without checkManifest.
+	testutil.RequireNoError(t, testutil.Must(pebble.Open("data", options)).Close())
+
+	disk, err := openDisk()
+	if err == nil {
+		_, _, err = disk.database.Get([]byte("key"))
+		defer disk.Close()
+	}
+	testutil.ExpectFailure(t, errors.Is(err, pebble.ErrNotFound), "the error is %v, expected %v", err, storage.ErrCorrupt)
+}

@@ -193,6 +193,21 @@ func TestPatientWhoBlocksOthersOmitsOnlyThemself(t *testing.T) {
 	}
 }
 
+// This test shows an open bug, and is expected to fail: an upload may lack one unfinished patient, so the second one decides.
+func TestOnePatientDecidesNoDropout(t *testing.T) {
+	var hasDroppedOut [2]bool
+	for position := range hasDroppedOut {
+		hasDroppedOut[position] = simulateStudies(t, newTimedAttempt(t, 1, time.Second), 1, func() Trainer {
+			return newPatientTrainer(func(index patient.Index) {
+				if int(index) <= 2*position {
+					time.Sleep(2 * time.Second)
+				}
+			})
+		})[0] == droppedOut
+	}
+	testutil.ExpectFailure(t, hasDroppedOut[0] != hasDroppedOut[1], "the dropouts with 1 and 2 late patients are %v, expected equal ones", hasDroppedOut)
+}
+
 func TestCallsOwnTimeoutIsLatenessAndNoFailure(t *testing.T) {
 	for lateCount, expected := range map[int]int{1: 1, 2: droppedOut} {
 		omittedCount := simulateStudies(t, newTimedAttempt(t, 1, time.Second), 1, func() Trainer {

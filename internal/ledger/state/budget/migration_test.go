@@ -60,7 +60,7 @@ func (shard *testShard) expectSpend(expectedUnits uint64, isListed bool, values 
 	}
 }
 
-func TestRaiseReplacesFirstVersionValueOfAPatientAtTwoHospitals(t *testing.T) {
+func TestRaiseAtTwoHospitalsIsAddedUntilItsRepetitionOrCorrection(t *testing.T) {
 	south, raise := testValue{"south", 0, 8, false}, testValue{"north", 35, 8, false}
 	for _, resolve := range []*statev1.ShardCommand{testValue{"north", 30, 8, false}.makeCommand(), makeCorrection("version-1:INDEX", 0, 1)} {
 		// North stated 30 at version 1. South enrolled the patient at version 2, and states nothing.
@@ -111,7 +111,7 @@ func TestHospitalsValueIsAddedToOperatorsFirstVersionValue(t *testing.T) {
 	}
 }
 
-func TestUpgradeCorrectsTotalsOfSecondVersion(t *testing.T) {
+func TestCorrectionEndsTheWrongTotalsOfSecondVersion(t *testing.T) {
 	raised := newUpgradedShard(t, 30, []string{"north"}, testValue{"north", 35, 8, false})
 	raised.migrate()
 	raised.expectSpend(65, true)
@@ -150,7 +150,7 @@ func newSecondVersionRestore(t *testing.T, lostUnits uint64) *testShard {
 }
 
 // Version 2 charged the lost total like a transaction, so the ledger cannot list the patient.
-func TestUpgradeCorrectsAValueDoubledAfterARestore(t *testing.T) {
+func TestCorrectionVoidsAValueDoubledAfterARestore(t *testing.T) {
 	shard, values := newSecondVersionRestore(t, 30), []testValue{{"west", 0, 8, false}, {"north", 30, 8, false}}
 	for _, value := range values {
 		shard.mustApply(value.makeCommand())

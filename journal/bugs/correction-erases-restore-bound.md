@@ -8,6 +8,8 @@
 - **Cost:** One record for each patient with prior spend whom the bound exhausts. Repeating that patient's import reports a conflict.
 - **Repair:** A restore that version 4 has already made did not store what it left uncharged, but it stored the bound, and left such a patient a balance of exactly zero. On entering
   version 5, the whole bound displaces the single value of each such patient. That errs high by what version 4 did charge, and only once the value is corrected.
+- **What failed:** A model tester showed two errors of that repair. The stored units are the highest of any policy, which took a smaller policy's whole allowance, so with several policies
+  only the stated share is charged now (`TestUpgradeChargesNoOtherPolicysBound`). And version 4's shard stored no bound at all with `--unrecorded-patients 0`. Both remainders are open.
 - **Open:** If a correction or an import changed the patient's entries before the upgrade, that sign is gone, and nothing has the balance at the restore. Charging the bound again to
   everybody with such entries would take allowance from patients who bore it in full. `TestUpgradeChargesABoundThatFourthVersionReturned` is the expected failure.
 - **Tests:** `TestCorrectionAfterARestoreReturnsNoneOfTheBound`, `TestRestoreWithoutAGapDisplacesNoSingleValue`, `TestCorrectionReturnsNoBoundThatFourthVersionTruncated`.

@@ -10,5 +10,5 @@
 - **Rejected:** Reading the person's other duplicates during an import needs the catalog, and two concurrent imports each see the other as unrestated. Denying kept tokens only on
   shards with unrestated patients misses a shard whose own patients are all restated.
 - **Cost:** In every ledger, merged persons are denied for about a second at the upgrade. Entering the version reads each itemized patient's record once. An import takes two more
-  commands for each unrestated duplicate. If a merge races with that import, the person can stay denied until the merge's duplicate is confirmed with `--all`.
+  commands for each unrestated duplicate. If a merge races with that import, the person stays denied until it is repeated. At first no import ended that, as a model tester showed (`TestImportEndsAWaitThatARestatementHasOvertaken`).
 - **Tests:** `TestKeptTokenIsDeniedFromTheEntryIntoTheVersion` and `TestRestatementOfADuplicateFreesItsKeptToken`, which interrupt each call in turn.

@@ -145,6 +145,16 @@ func TestRestatementOfADuplicateFreesItsKeptToken(t *testing.T) {
 	}
 }
 
+func TestImportEndsAWaitThatARestatementHasOvertaken(t *testing.T) {
+	ledger := newLedgerWithDuplicates(t, false)
+	stale := testutil.Must(ledger.readToken(t.Context(), ledger.findShard(makeTokenDigest(1)), &statev1.GetBalance{TokenDigest: makeTokenDigest(1)}))
+	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 0))
+	testutil.Must(ledger.enrollToken("south", highPolicy, 2, 0))
+	testutil.RequireNoError(t, ledger.awaitDuplicate(t.Context(), makeTokenDigest(1), stale.balance))
+	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 0))
+	ledger.expectUnrestated(false, 0)
+}
+
 func TestPatientOfAnEarlierReleasesRestoreAwaitsNoRestatement(t *testing.T) {
 	// Such a restore enrolls its patients like the operator at version 1: without a hospital or an access record.
 	ledger := newMemoryLedger(t, clusterversion.Fourth)

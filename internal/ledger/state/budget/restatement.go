@@ -209,8 +209,8 @@ func (shard *Shard) moveUnrestated(command *statev1.MoveUnrestated) *statev1.Sha
 	for _, name := range command.Hospitals {
 		switch name = strings.TrimSuffix(name, movedSuffix); {
 		case command.AtDuplicate:
-			wasUnmoved := modifyHospital(shard.unrestated, name).patients.CheckedRemove(index)
-			if !strings.HasSuffix(name, mergedSuffix) && (wasUnmoved || command.IsRestated) {
+			// A wait that a restatement has overtaken is recorded too, so that the next import ends it.
+			if modifyHospital(shard.unrestated, name).patients.Remove(index); !strings.HasSuffix(name, mergedSuffix) {
 				setMember(modifyHospital(shard.unrestated, name+movedSuffix).patients, index, !command.IsRestated)
 			}
 		case !strings.HasSuffix(name, mergedSuffix):

@@ -76,10 +76,16 @@ func (shard *Shard) chargeTruncatedBounds() {
 	var unitsByPolicy [MaxPolicyCount]uint64
 	for _, gap := range shard.readGaps() {
 		// An earlier version's restore stored its bound without retired slots, and its gap had no corrections.
-		if gap.RetiredSlotCount > 0 && len(gap.UnitsByPolicy) > 0 {
-			for id := range unitsByPolicy {
-				unitsByPolicy[id] = accounting.AddUnits(unitsByPolicy[id], gap.UnitsByPolicy[min(id, len(gap.UnitsByPolicy)-1)])
+		if gap.RetiredSlotCount == 0 || len(gap.UnitsByPolicy) == 0 {
+			continue
+		}
+		for id, policy := range shard.policies {
+			// The record has only the highest charge of any policy, so with several only the share is known to be the patient's.
+			units := accounting.ScaleUnits(policy.GetCapacityUnits(), gap.ShareBillionths)
+			if id == 0 && len(gap.UnitsByPolicy) == 1 {
+				units = gap.UnitsByPolicy[0]
 			}
+			unitsByPolicy[id] = accounting.AddUnits(unitsByPolicy[id], units)
 		}
 	}
 	for slot := range shard.iteratePatientSlots {

@@ -11,12 +11,12 @@ import (
 )
 
 // newShardWithTruncatedBound has version 4's restore with a bound of half the allowance. Patient 0 had a tenth left, and patient 1 nine tenths.
-func newShardWithTruncatedBound(t *testing.T) *testShard {
+func newShardWithTruncatedBound(t *testing.T, otherPolicies ...*pomonav1.Policy) *testShard {
 	shard := newTestShard(t, 0)
 	shard.enterFourthVersion()
 	shard.importPatients("north", []int{0, 1}, []uint64{testPolicy.CapacityUnits * 9 / 10, testPolicy.CapacityUnits / 10}, "study")
 	shard.mustApply(&statev1.ShardCommand{Operation: &statev1.ShardCommand_RestoreShard{RestoreShard: &statev1.RestoreShard{Bound: &statev1.StatedBound{
-		Policies: []*pomonav1.Policy{testPolicy}, UnitsByOrder: make([]uint64, accounting.MaxOrder+1),
+		Policies: append([]*pomonav1.Policy{testPolicy}, otherPolicies...), UnitsByOrder: make([]uint64, accounting.MaxOrder+1),
 		ShareBillionths: accounting.ShareDenominator / 2, RetiredSlotCount: 1,
 	}}}})
 	return shard
@@ -38,6 +38,14 @@ func TestCorrectionReturnsNoBoundThatFourthVersionTruncated(t *testing.T) {
 		if units := shard.voidSpend(number); units != expectedUnits {
 			t.Errorf("patient %d has %d units after the correction, expected %d", number, units, expectedUnits)
 		}
+	}
+}
+
+func TestUpgradeChargesNoOtherPolicysBound(t *testing.T) {
+	shard := newShardWithTruncatedBound(t, &pomonav1.Policy{Id: 1, Order: testPolicy.Order, CapacityUnits: 4 * testPolicy.CapacityUnits})
+	shard.raiseVersion(clusterversion.Fifth)
+	if units, expectedUnits := shard.voidSpend(0), testPolicy.CapacityUnits*4/10; units != expectedUnits {
+		t.Errorf("the patient has %d units after the correction, expected %d", units, expectedUnits)
 	}
 }
 

@@ -180,8 +180,8 @@ def _prepare_worker(
     compute_metrics = trainer.compute_metrics and partial(collect_metrics, trainer.compute_metrics, task)
     declared = [example for cohort in trainer.cohorts.values() for example in cohort.declared_examples]
     runner = PatientRunner(trainer.model, trainer.compute_loss, compute_metrics, trainer.records, declared)
-    _guard_unused_methods(runner, trainer.cohorts)
     unshare_memory(runner.find_objects().objects.values())
+    _guard_unused_constructors(runner, trainer.cohorts)
     own_weights = {name: parameter.detach().clone() for name, parameter in runner.parameters.items()}
     weights, summaries, planned = _preflight.generate_weights(runner.parameters), {}, {}
     loss_plans: list[tuple[tuple[Layout, tuple[Strides, ...]], BatchPlan]] = []
@@ -203,25 +203,27 @@ def _prepare_worker(
     return summaries, Worker(runner, planned, shared_weights, clip_norm, task).serve_tasks
 
 
-def _guard_unused_methods(runner: PatientRunner, cohorts: dict[bool, Cohort]) -> None:
-    """Only a method that the examples' calls use brings its state into every patient's snapshot."""
+def _guard_unused_constructors(runner: PatientRunner, cohorts: dict[bool, Cohort]) -> None:
+    """A constructor that the examples' calls use brings its state into every patient's snapshot."""
 
     def find_used_guards() -> list[bool]:
-        unshare_memory(runner.find_objects().objects.values())
         for is_evaluation, cohort in cohorts.items():
             runner.set_weights(_preflight.generate_weights(runner.parameters), is_evaluation)
             for example in cohort.declared_examples:
                 runner.compute_gradient(example)
                 if is_evaluation:
                     runner.compute_metrics(example)
-        return [guard.is_used for guard in runner.interceptor.guards]
+        return [guard.is_used for guard in runner.guards]
 
-    runner.guard_methods()
-    if runner.interceptor.guards:
-        try:
-            runner.interceptor.remove_guards(call_in_fork(find_used_guards))
-        except ChildProcessError:  # The checks report the cause.
-            runner.interceptor.remove_guards()
+    runner.guard_constructors()
+    try:
+        are_used = call_in_fork(find_used_guards) if runner.guards else []
+    except ChildProcessError:  # The checks report the cause.
+        are_used = [True] * len(runner.guards)
+    for guard, is_used in zip(list(runner.guards), are_used, strict=True):
+        if is_used:
+            guard.restore_constructor()
+            runner.guards.remove(guard)
 
 
 def _plan_cohort(

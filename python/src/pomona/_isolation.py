@@ -4,7 +4,6 @@ Every call starts from the same state and has its own random streams, so that no
 change the caller's own objects, so only a forked process may make them.
 """
 
-import importlib
 import inspect
 import sys
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +19,7 @@ from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.nn.utils import parametrize
 from torch.overrides import TorchFunctionMode, redispatch_function
 
-from pomona._interception import UNUSED_METHODS, Interceptor
+from pomona._constructors import ConstructorGuard, install_guards
 from pomona._patients import copy_patient, find_strides
 from pomona._randomness import seed_generators
 from pomona._references import GENERATOR_TYPES, ObjectGraph, find_patient_references
@@ -145,7 +144,7 @@ class PatientRunner:
         self.model, self.parameters = unwrap_module(model), split_tensors(model)[0]
         self._compute_loss, self._compute_metrics, self._records = compute_loss, compute_metrics, records
         self._example_roots = find_patient_references(list(examples)).shared
-        self.interceptor = Interceptor(())
+        self.guards: list[ConstructorGuard] = []
         self._initial_state: StateSnapshot | None = None
         # By is_training.
         self.modes: dict[bool, ModeState] = {}
@@ -158,22 +157,12 @@ class PatientRunner:
         roots = self.model, self._compute_loss, self._compute_metrics, *self._example_roots, *patient_roots
         return ObjectGraph(roots, self._records)
 
-    def guard_methods(self) -> None:
-        """Leave the methods of the examples' classes out of the state. This precedes `set_weights`."""
-        self.interceptor = Interceptor(self._example_roots)
-
-    def load_requirements(self, requirements: Sequence[str]) -> None:
-        """Make the code that `interceptor` has named part of the state, from the next `set_weights`."""
-        assert self._initial_state is not None
-        self._initial_state.restore_state(True)
-        self._initial_state = None
-        seed_generators(0)
-        for requirement in requirements:
-            if requirement == UNUSED_METHODS:
-                self.interceptor.remove_guards()
-            else:
-                self._example_roots += map(importlib.import_module, (requirement, requirement.partition(".")[0]))
-        unshare_memory(self.find_objects().objects.values())
+    def guard_constructors(self) -> None:
+        """Leave the constructors of the examples' classes out of the state. This precedes `set_weights`."""
+        # Their generators must still be seeded for each call.
+        generators = self.find_objects().select_instances(GENERATOR_TYPES)
+        self.guards = install_guards(self._example_roots)
+        self._example_roots += generators if self.guards else ()
 
     def set_weights(self, weights: Tensors, is_evaluation: bool) -> None:
         """Prepare for `compute_gradient` and, if `is_evaluation`, for `compute_metrics`."""
@@ -245,7 +234,7 @@ class PatientRunner:
                 try:
                     is_complete = mode.snapshot.restore_state(monitor is None or monitor.has_untracked_access)
                     self.has_lost_cache |= not is_complete
-                except BaseException as error:
+                except Exception as error:
                     raise RestorationError(
                         f"the state of the model or the loss cannot be restored ({type(error).__name__}): assign a new "
                         "value to an attribute of a module instead of modifying its object in place"

@@ -55,8 +55,6 @@ class Channel:
         memory = mmap.mmap(memory_descriptor, 0)
         self._is_writing = np.frombuffer(memory, np.bool_, 1)
         self.total: NDArray[np.float64] = np.frombuffer(memory, np.float64, offset=_HEADER_BYTES)
-        # Those of every task that the worker receives.
-        self.requirements: tuple[str, ...] = ()
 
     @property
     def is_total_damaged(self) -> bool:

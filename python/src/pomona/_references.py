@@ -162,7 +162,7 @@ def _has_library_copy_method(kind: type) -> bool:
 
 
 @cache
-def is_program_path(path: str) -> bool:
+def _is_program_path(path: str) -> bool:
     if path.startswith(_LIBRARY_PATHS):
         return False
     for directory in _STANDARD_LIBRARY_PATH, *(os.path.join(os.path.abspath(item), "") for item in sys.path):
@@ -175,7 +175,7 @@ def is_program_path(path: str) -> bool:
 
 
 def is_program_code(code: CodeType) -> bool:
-    return is_program_path(code.co_filename)
+    return _is_program_path(code.co_filename)
 
 
 def is_program_module(module: ModuleType | None) -> bool:
@@ -183,7 +183,7 @@ def is_program_module(module: ModuleType | None) -> bool:
     # A package without __init__.py has only directories.
     paths = [namespace["__file__"]] if namespace.get("__file__") else namespace.get("__path__") or ()
     is_main = namespace.get("__name__") == "__main__"
-    return is_main or any(isinstance(path, str) and is_program_path(path) for path in paths)
+    return is_main or any(isinstance(path, str) and _is_program_path(path) for path in paths)
 
 
 def is_program_class(kind: type) -> bool:

@@ -4,7 +4,6 @@ No timer here omits a patient: the agent alone decides what an unfinished one me
 toward the number of workers, and is suspended while the others need every core, so that they do not wait for it.
 """
 
-import bisect
 import math
 import os
 import signal
@@ -91,13 +90,8 @@ class RoundScheduler:
                     self._receive_result(workers[connection])  # type: ignore[index]
 
     def stop_tasks(self) -> None:
-        """Stop every worker that is busy or has an unreported total, and those beyond the number of cores.
-
-        Workers with requirements count separately, so that the next round need not load those again.
-        """
-        idle = [worker for worker in self._idle if worker not in self._finished]
-        reusable = [worker for worker in idle if not worker.requirements][: self._core_count]
-        reusable += [worker for worker in idle if worker.requirements][: self._core_count]
+        """Stop every worker that is busy or has an unreported total, and those beyond the number of cores."""
+        reusable = [worker for worker in self._idle if worker not in self._finished][: self._core_count]
         for worker in self._pool.workers.keys() - reusable:
             self._pool.stop_worker(worker)
 
@@ -107,29 +101,10 @@ class RoundScheduler:
             os.kill(self._pool.workers[worker], signal.SIGSTOP if worker in workers else signal.SIGCONT)
         self._suspended = workers
 
-    def _queue_assignment(self, assignment: Assignment) -> None:
-        """The queue is in order of requirements, so that a worker is replaced about once for each."""
-        bisect.insort(self._queue, assignment, key=lambda queued: queued.task.requirements)
-
-    def _take_worker(self, requirements: tuple[str, ...]) -> Channel:
-        for worker in [worker for worker in reversed(self._idle) if worker.requirements == requirements]:
-            self._idle.remove(worker)
-            if not worker.connection.poll():  # An idle worker sends nothing but its exit.
-                return worker
-            self._pool.stop_worker(worker)
-        if replaceable := [worker for worker in self._idle if worker.requirements and requirements]:
-            self._idle.remove(replaceable[0])
-            self._stop_idle_worker(replaceable[0])
-        (worker := self._pool.start_worker()).requirements = requirements
-        return worker
-
-    def _stop_idle_worker(self, worker: Channel) -> None:
-        with worker.lock_total():  # The worker may still be inside `write_total`.
-            pass
-        self._pool.stop_worker(worker)
-
     def _start_task(self, assignment: Assignment, slow_call_seconds: float) -> None:
-        worker = self._take_worker(assignment.task.requirements)
+        while self._idle and self._idle[-1].connection.poll():  # An idle worker sends nothing but its exit.
+            self._pool.stop_worker(self._idle.pop())
+        worker = self._idle.pop() if self._idle else self._pool.start_worker()
         with suppress(ConnectionError):  # `_receive_result` handles the worker's exit.
             worker.connection.send(assignment.task)
         slow_time = math.inf if assignment.task.batch_size else time.monotonic() + slow_call_seconds
@@ -143,13 +118,11 @@ class RoundScheduler:
         except (EOFError, OSError):
             self._handle_exit(worker, assignment, self._pool.stop_worker(worker))
             return
-        if isinstance(outcome, str):
-            task = assignment.task._replace(requirements=(*assignment.task.requirements, outcome))
-            self._queue_assignment(assignment._replace(task=task))
-        else:
-            self._finished[worker].append((assignment, outcome))
+        self._finished[worker].append((assignment, outcome))
         if is_last:
-            self._stop_idle_worker(worker)
+            with worker.lock_total():  # The worker may still be inside `write_total`.
+                pass
+            self._pool.stop_worker(worker)
         else:
             self._idle.append(worker)
 
@@ -160,7 +133,7 @@ class RoundScheduler:
         """
         is_own_call = not assignment.task.batch_size and not worker.is_total_damaged
         if exit_code in (-signal.SIGKILL, -signal.SIGTERM) and not assignment.is_retry:
-            self._queue_assignment(assignment._replace(is_retry=True))
+            self._queue.append(assignment._replace(is_retry=True))
         elif is_own_call:
             self._finished[worker].append((assignment, create_outcome([ChildProcessError.__name__], [math.nan])))
         else:
@@ -192,6 +165,5 @@ class RoundScheduler:
         if has_message:
             self._receive_result(worker)
             return self._take_total(worker, clipped_sum)
-        for assignment, _ in self._finished.pop(worker):
-            self._queue_assignment(assignment)
+        self._queue.extend(assignment for assignment, _ in self._finished.pop(worker))
         return False

@@ -3,7 +3,6 @@
 import math
 import sys
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
 from itertools import islice
 from typing import Any, NamedTuple
 
@@ -12,7 +11,6 @@ import torch
 from numpy.typing import ArrayLike, NDArray
 
 from pomona._clipping import ClippedSum
-from pomona._interception import OWN_PROCESS
 from pomona._isolation import PatientRunner, RestorationError
 from pomona._metrics import encode_metrics
 from pomona._patients import Indexes, PatientTable
@@ -40,12 +38,6 @@ class Task(NamedTuple):
     patient_indexes: Indexes
     stream_ids: NDArray[np.uint32]
     is_sampled: NDArray[np.bool_]
-    # What the patient's earlier calls of this round were interrupted for. See `_interception`.
-    requirements: tuple[str, ...] = ()
-
-    def shares_required_code(self) -> bool:
-        """If so, state that cannot be saved or restored may be that code's, and is no failure of the patient."""
-        return bool(self.requirements) and OWN_PROCESS not in self.requirements
 
 
 class Outcome(NamedTuple):
@@ -86,10 +78,7 @@ class Worker(NamedTuple):
     evaluation_task: str
 
     def serve_tasks(self, channel: Channel) -> None:
-        """Return once the process must compute no further patient.
-
-        A task's result is an Outcome, or else a requirement with which another worker must repeat the task.
-        """
+        """Return once the process must compute no further patient."""
         shapes = [weight.shape for weight in self.round_weights.values()]
         total = ClippedSum(shapes, self.clip_norm, torch.from_numpy(channel.total))
         weights: Tensors = {}
@@ -103,23 +92,14 @@ class Worker(NamedTuple):
                     weights_round = task.round_number
                 self._add_batch(task, weights, total, channel)
                 continue
-            if not runner_round and task.shares_required_code():
-                try:
-                    self.runner.load_requirements(task.requirements)
-                    self.runner.set_weights(self.round_weights, task.is_evaluation)
-                except BaseException:
-                    channel.send_result(OWN_PROCESS, is_last=True)
-                    return
-            elif task.round_number != runner_round:
+            if task.round_number != runner_round:
                 self.runner.set_weights(self.round_weights, task.is_evaluation)
-            runner_round = task.round_number
+                runner_round = task.round_number
             try:
                 if not self._add_patient(task, total, channel):
                     return
             except RestorationError:
-                failure = create_outcome([RestorationError.__name__], [math.nan])
-                is_retried = task.shares_required_code() or self.runner.interceptor.requirement
-                channel.send_result(OWN_PROCESS if is_retried else failure, is_last=True)
+                channel.send_result(create_outcome([RestorationError.__name__], [math.nan]), is_last=True)
                 return
 
     def _add_batch(self, task: Task, weights: Tensors, total: ClippedSum, channel: Channel) -> None:
@@ -148,36 +128,30 @@ class Worker(NamedTuple):
         A call that raises is that patient's failure. Ending the round would reveal such a record without noise.
         """
         module_count = len(sys.modules)
+        for guard in self.runner.guards:
+            guard.is_used = False
         patient = self.cohorts[task.is_evaluation][0].get_patient(int(task.patient_indexes[0]))
         seed, norm = derive_seed(task.key, int(task.stream_ids[0])), math.nan
-        interceptor, has_own_process = self.runner.interceptor, OWN_PROCESS in task.requirements
-        metrics_cause = ""
-        with nullcontext() if has_own_process else interceptor.intercept_call():
-            result, cause = _call_function(self.runner.compute_gradient, patient, seed)
-            if task.is_evaluation and not interceptor.requirement:
-                fields, metrics_cause = _call_function(self.runner.compute_metrics, patient, seed)
-        # Only a new process would have the state that the calls started from.
-        is_last = has_own_process or self.runner.has_lost_cache or _has_new_module(module_count)
-        requirement, is_unsaved = interceptor.requirement, ValueError.__name__ in (cause, metrics_cause)
-        # A call that removes its module from sys.modules would otherwise be repeated for ever.
-        if requirement in task.requirements or (is_unsaved and task.shares_required_code()):
-            requirement = OWN_PROCESS
-        if requirement:
-            channel.send_result(requirement, is_last)
-            return not is_last
+        result, cause = _call_function(self.runner.compute_gradient, patient, seed)
         with channel.write_total():
             if not cause:
                 norm = total.add_gradient(result.gradients, bool(task.is_sampled[0]))
             if not task.is_evaluation:
                 cause = cause or ("" if math.isfinite(norm) else NON_FINITE_CAUSE)
-                channel.send_result(create_outcome([cause], [norm]), is_last)
+                channel.send_result(create_outcome([cause], [norm]), is_last := self._has_changed(module_count))
                 return not is_last
-        outcome = create_outcome([metrics_cause], [norm])
-        if not metrics_cause:
+        fields, cause = _call_function(self.runner.compute_metrics, patient, seed)
+        outcome = create_outcome([cause], [norm])
+        if not cause:
             metrics = encode_metrics(self.evaluation_task, fields)
             outcome = outcome._replace(row_counts=metrics.row_counts, rows=metrics.rows)
-        channel.send_result(outcome, is_last)
+        channel.send_result(outcome, is_last := self._has_changed(module_count))
         return not is_last
+
+    def _has_changed(self, module_count: int) -> bool:
+        """Return whether only a new process would have the state that the latest call started from."""
+        has_used_guard = any(guard.is_used for guard in self.runner.guards)
+        return has_used_guard or self.runner.has_lost_cache or _has_new_module(module_count)
 
 
 def _has_new_module(module_count: int) -> bool:

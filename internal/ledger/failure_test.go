@@ -307,6 +307,13 @@ func TestCallsPassACutLinkThroughAnotherNode(t *testing.T) {
 	f.checkBudget(position, 0, costUnits)
 }
 
+func TestProjectsAreListedBehindACutLinkToTheCatalog(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, separatedTopology)
+	f.cutLinks(catalogNodeID)
+	testutil.Must(f.NewClient("operator/admin", decisionNodeID).ListProjects(f.ctx, &pomonav1.ListProjectsRequest{}))
+}
+
 // The catalog's leader misses the cut node no later than the stopped one, so it would move both replicas.
 func TestNodeThatOthersReachIsNotReplaced(t *testing.T) {
 	t.Parallel()

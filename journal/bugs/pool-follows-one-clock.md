@@ -7,6 +7,7 @@
   every 10 s, and adds monotonic time in between. If no majority answers, the last survey serves, and without one the call is `UNAVAILABLE`.
 - **Rejected:** Taking the units back at the next earlier time leaves the grants that the jump has started. A monotonic clock alone keeps a wrong time of the boot after
   its correction. The lowest of the first majority of answers lets one slow clock date a new grant as abandoned, so answers that disagree wait up to 1 s for the rest.
+- **What failed:** The survey used only direct links, so a model tester's node behind cut links answered no call about projects. It now also asks through the other nodes (`TestProjectsAreListedBehindACutLinkToTheCatalog`).
 - **Cost:** One round trip to the voters in 10 s, at the catalog's leader and at a node that serves a call about projects, policies or a new study. A node of version 4 reports no time,
   so the protection starts with the upgrade's end.
 - **Tests:** `TestMajorityTimeIgnoresAMinorityOfWrongClocks` and `TestMajorityTimeNeedsOneSurveyAndFollowsACorrection`. They replace an expected failure of the state machine, which

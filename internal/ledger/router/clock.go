@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	peerv1 "github.com/pomona-consortium/pomona/api/pomona/peer/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
@@ -31,16 +32,35 @@ func (router *Router) readNodeTime(ctx context.Context, nodeID uint64) (time.Tim
 	if nodeID == router.options.NodeID {
 		return time.Now(), nil
 	}
-	peer, found := router.FindPeer(nodeID)
-	if !found {
-		return time.Time{}, apierror.New(apierror.Unavailable, "node %d has no address", nodeID)
-	}
-	response, err := peer.DescribeNode(ctx)
+	response, err := router.describeNodeByAnyRoute(ctx, nodeID)
 	if response.GetTimeUnixNs() == 0 {
 		// A node below version 5 reports no time, and counts as agreeing with this one.
 		return time.Now(), err
 	}
 	return time.Unix(0, response.TimeUnixNs), nil
+}
+
+// describeNodeByAnyRoute asks the other nodes for one that does not answer within clockSurveyTimeout, as across a cut link.
+func (router *Router) describeNodeByAnyRoute(ctx context.Context, nodeID uint64) (*peerv1.ListReplicasResponse, error) {
+	peer, found := router.FindPeer(nodeID)
+	if !found {
+		return nil, apierror.New(apierror.Unavailable, "node %d has no address", nodeID)
+	}
+	directCtx, cancel := context.WithTimeout(ctx, clockSurveyTimeout)
+	defer cancel()
+	if response, err := peer.DescribeNode(directCtx); err == nil || ctx.Err() != nil {
+		return response, err
+	}
+	proxies := map[uint64]*peerv1.ListReplicasResponse{}
+	for _, node := range router.options.Placements.ListNodes() {
+		proxies[node.Id] = nil
+	}
+	delete(proxies, nodeID)
+	if response := router.SurveyThroughProxies(ctx, proxies, []uint64{nodeID})[nodeID]; response != nil {
+		return response, nil
+	}
+	// The node may only be slow.
+	return peer.DescribeNode(ctx)
 }
 
 // majorityClock is safe for concurrent use, and the zero value is ready.

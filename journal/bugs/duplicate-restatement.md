@@ -10,5 +10,7 @@
 - **Rejected:** Reading the person's other duplicates during an import needs the catalog, and two concurrent imports each see the other as unrestated. Denying kept tokens only on
   shards with unrestated patients misses a shard whose own patients are all restated.
 - **Cost:** In every ledger, merged persons are denied for about a second at the upgrade. Entering the version reads each itemized patient's record once. An import takes two more
-  commands for each unrestated duplicate. If a merge races with that import, the person stays denied until it is repeated. At first no import ended that, as a model tester showed (`TestImportEndsAWaitThatARestatementHasOvertaken`).
+  commands for each unrestated duplicate.
+- **What failed:** A merge that raced with that import denied the person again, for good, as a model tester showed. Marking the duplicate again left another order of the four commands, so the
+  kept token now remembers each restated pair (`TestWaitThatARestatementHasOvertakenDeniesNobody`).
 - **Tests:** `TestKeptTokenIsDeniedFromTheEntryIntoTheVersion` and `TestRestatementOfADuplicateFreesItsKeptToken`, which interrupt each call in turn.

@@ -145,13 +145,12 @@ func TestRestatementOfADuplicateFreesItsKeptToken(t *testing.T) {
 	}
 }
 
-func TestImportEndsAWaitThatARestatementHasOvertaken(t *testing.T) {
+func TestWaitThatARestatementHasOvertakenDeniesNobody(t *testing.T) {
 	ledger := newLedgerWithDuplicates(t, false)
 	stale := testutil.Must(ledger.readToken(t.Context(), ledger.findShard(makeTokenDigest(1)), &statev1.GetBalance{TokenDigest: makeTokenDigest(1)}))
 	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 0))
 	testutil.Must(ledger.enrollToken("south", highPolicy, 2, 0))
 	testutil.RequireNoError(t, ledger.awaitDuplicate(t.Context(), makeTokenDigest(1), stale.balance))
-	testutil.Must(ledger.enrollToken("south", highPolicy, 1, 0))
 	ledger.expectUnrestated(false, 0)
 }
 

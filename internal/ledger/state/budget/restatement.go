@@ -24,7 +24,7 @@ import (
 // ones without a record, which the shard lists once, when it enters version 5. The empty name is the operator.
 //
 //	"w" hospital name   HospitalRecord, with the patients whose enrollment is unrestated. No row is empty.
-//	"x" kept slot:8 hospital name "/" duplicate's index:8   one byte: the duplicates for which a kept token is in a row with mergedSuffix
+//	"x" kept slot:8 hospital name "/" duplicate's index:8   1 while a kept token awaits that duplicate, and 0 once it is restated
 //	"#restored"         the patients whom this release's restores of versions 2 and 3 have enrolled, which have no record either
 const (
 	unrestatedPrefix       = 'w'
@@ -228,8 +228,11 @@ func (shard *Shard) setAwaitedDuplicate(keptIndex patient.Index, hospitalName st
 	prefix = slices.Clip(append(prefix, hospitalName+"/"...))
 	key, awaiting := statestore.AppendIntegerKey(prefix, uint64(duplicateIndex)), modifyHospital(shard.unrestated, hospitalName+mergedSuffix).patients
 	var otherKeys [][]byte
-	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(otherKey, _ []byte) bool {
-		if !bytes.Equal(otherKey, key) {
+	shard.store.Scan(prefix, statestore.GetPrefixEnd(prefix), func(otherKey, value []byte) bool {
+		if isRestated := value[0] == 0; bytes.Equal(otherKey, key) {
+			// A merge may have read the duplicate before its restatement.
+			isAwaited = isAwaited && !isRestated
+		} else if !isRestated {
 			otherKeys = append(otherKeys, bytes.Clone(otherKey))
 		}
 		return true
@@ -241,7 +244,7 @@ func (shard *Shard) setAwaitedDuplicate(keptIndex patient.Index, hospitalName st
 	if isAwaited {
 		shard.store.Set(key, []byte{1})
 	} else {
-		shard.store.Delete(key)
+		shard.store.Set(key, []byte{0})
 	}
 	setMember(awaiting, keptIndex, isAwaited || len(otherKeys) > 0)
 }

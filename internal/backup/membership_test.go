@@ -91,6 +91,10 @@ func TestDrainedNodeIsNoMemberOfARestore(t *testing.T) {
 	testutil.RequireErrorText(t, cluster.applyRestore(cluster.LedgerNodes[0]), "node 1 was not a member")
 	cluster.restoreNodes(cluster.LedgerNodes[1:])
 	cluster.createPolicy("later")
+	cluster.killProcesses(cluster.LedgerNodes[1])
+	if nodes := cluster.prepareLostNodes(); placement.FindNode(nodes, 1).GetState() != placement.Removed {
+		t.Errorf("lost_nodes of the second restore is %v, expected node 1 to stay removed", nodes)
+	}
 }
 
 func TestSecondRestoreOmitsANodeThatTheFirstLeftOut(t *testing.T) {

@@ -6,9 +6,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/ledger/placement"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
@@ -52,24 +49,6 @@ func selectRestoredNodes(settings *config.Ledger, lostNodes []*pomonav1.LedgerNo
 	}
 	slog.Warn("ledger.nodes does not show the removal of a node, so the lost cluster's members are restored instead", "nodes", members)
 	return &restored, nil
-}
-
-// completeDrains returns the nodes of lost, which may be nil. The draining ones are removed if the active ones suffice for every
-// group, because the automatic replacement of a dead node only drains it.
-func completeDrains(lost *statev1.Placement) []*pomonav1.LedgerNode {
-	nodes, activeCount := proto.CloneOf(lost).GetNodes(), 0
-	for _, node := range nodes {
-		if node.State == placement.Active {
-			activeCount++
-		}
-	}
-	isShort := slices.ContainsFunc(lost.GetGroups(), func(group *statev1.GroupPlacement) bool { return len(group.Voters) > activeCount })
-	for _, node := range nodes {
-		if node.State == placement.Draining && !isShort {
-			node.State = placement.Removed
-		}
-	}
-	return nodes
 }
 
 // AppendRemovedNodes appends to nodes those of earlierNodes that are removed, and that nodes lacks.

@@ -338,7 +338,7 @@ func (origin *Origin) writeRestore(
 
 // describeLostCluster takes the nodes from lost, which is nil if the epoch of view was applied and never ran.
 func describeLostCluster(ctx context.Context, view *epochView, lost *statev1.Placement) (*statev1.RestoredCluster, error) {
-	cluster := &statev1.RestoredCluster{LostNodes: completeDrains(lost), RequiresNaming: lost.GetRequiresNaming()}
+	cluster := &statev1.RestoredCluster{LostNodes: lost.GetNodes(), RequiresNaming: lost.GetRequiresNaming()}
 	if settings := lost.GetArchive(); settings != nil {
 		cluster.MaxUnarchivedBillionths = &settings.MaxUnarchivedBillionths
 	}

@@ -5,5 +5,6 @@ A model tester found it, also in version 4. A standby had replaced a dead node a
 The automatic replacement only drains a node, and a restore counted each draining node as a member. `completeDrains` now records it as removed if the active nodes suffice for every group.
 
 The first attempt asked whether the node still hosted a replica. That failed its test: the end of a move does not wait for the archive, so a loss just after `node drain` still showed the replicas.
+The second attempt held for one restore only, as another model tester found. The restored catalog now also stores those nodes as removed.
 
 Test: `TestDrainedNodeIsNoMemberOfARestore`.

@@ -162,6 +162,10 @@ func (state *restoration) restoreCatalog(restored *group) error {
 	}
 	restored.applyCommand(&statev1.CatalogCommand{Operation: &statev1.CatalogCommand_RestoreCatalog{RestoreCatalog: command}}, answer)
 	state.policies, state.result.LostPlacement = answer.Policies, answer.Placement
+	if lost := answer.Placement; lost != nil {
+		completeDrains(lost)
+		lost.Nodes = state.GetCatalog().InheritRemovedNodes(lost.Nodes)
+	}
 	restored.machine.Flush()
 
 	findShard := func(digest []byte) uint32 { return patient.Digest(digest).GetShard(len(state.shards)) }

@@ -120,11 +120,10 @@ func (participant *participant) runAttempts(ctx context.Context, recountStudy fu
 			if err := participant.approvals.CheckRound(participant.approved.Study, participant.approved.Hash, attempt.GetID().GetRound()); err != nil {
 				return err
 			}
-			var isComplete bool
-			isComplete, err = participant.contributeUpdate(ctx, attempt)
-			// The time of the next request can depend on a secret sample, or on an unfinished patient whom the upload has hidden.
-			// The next join must not show either, nor how far the program was when the attempt ended.
-			needsRequest = !attempt.IsSampleVisible() && (isComplete || err != nil) && !errors.Is(err, agent.ErrAttemptEnded)
+			var run *trainerRun
+			if run, err = participant.contributeUpdate(ctx, attempt); run != nil {
+				needsRequest = !attempt.IsSampleVisible() && run.isEndPublic(err)
+			}
 		}
 		switch {
 		case err == nil:
@@ -234,10 +233,21 @@ func (guard attemptGuard) CheckAdmission() error {
 
 func (guard attemptGuard) CheckUpload() error { return guard.participant.checkApproval() }
 
-// contributeUpdate also reports whether the program finished every patient.
-func (participant *participant) contributeUpdate(ctx context.Context, attempt *client.Attempt) (isComplete bool, err error) {
+// trainerRun is the program's part of one attempt. err is errPatientsUnfinished until the program has answered.
+type trainerRun struct{ err error }
+
+// isEndPublic reports whether the next join may wait for the program's request, after an attempt with the result attemptErr. The time
+// of that request can depend on an unfinished patient whom the agent has hidden, or show how far the program was when the attempt
+// failed. So the program must have finished, or have caused a dropout, which the service has seen.
+func (run trainerRun) isEndPublic(attemptErr error) bool {
+	isDropout := errors.Is(attemptErr, agent.ErrTrainerTooSlow) || run.err != nil && errors.Is(attemptErr, run.err)
+	return (run.err == nil || isDropout) && !errors.Is(attemptErr, agent.ErrAttemptEnded)
+}
+
+// contributeUpdate returns no run if the attempt has failed before the program's turn.
+func (participant *participant) contributeUpdate(ctx context.Context, attempt *client.Attempt) (*trainerRun, error) {
 	if err := participant.approvals.CheckWritable(); err != nil {
-		return false, err
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -245,7 +255,7 @@ func (participant *participant) contributeUpdate(ctx context.Context, attempt *c
 	defer detachSession()
 	ctx = agent.WithGuard(ctx, attemptGuard{participant, attempt.GetID().GetRound(), detachSession})
 	if participant.cohort != nil {
-		return true, attempt.ContributeStatistics(ctx, participant.cohort)
+		return nil, attempt.ContributeStatistics(ctx, participant.cohort)
 	}
 
 	isEvaluation, contribute, patients := attempt.IsEvaluation(), attempt.ContributeUpdate, participant.trainingPatients
@@ -259,15 +269,18 @@ func (participant *participant) contributeUpdate(ctx context.Context, attempt *c
 	indexes := participant.placeholders.convertToIndexes(patients)
 	if isEvaluation && len(indexes) == 0 && len(patients) > 0 {
 		// An aggregator skips an evaluation round whose clients name no patients.
-		return false, errors.New("every evaluation patient is on an unavailable shard")
+		return nil, errors.New("every evaluation patient is on an unavailable shard")
 	}
-	var hasSucceeded atomic.Bool
-	err = contribute(ctx, indexes, func(ctx context.Context, model *client.Model, update *client.Update) error {
+	var run atomic.Pointer[trainerRun]
+	err := contribute(ctx, indexes, func(ctx context.Context, model *client.Model, update *client.Update) error {
+		run.Store(&trainerRun{errPatientsUnfinished})
 		err := participant.runTrainer(&offer{ctx: ctx, model: model, update: update, isEvaluation: isEvaluation, result: make(chan error, 1)}, listed)
-		hasSucceeded.Store(err == nil)
+		if ctx.Err() == nil {
+			run.Store(&trainerRun{err})
+		}
 		return err
 	})
-	return hasSucceeded.Load(), err
+	return run.Load(), err
 }
 
 // runTrainer is the trainer of an attempt. listed has the program's values of its patients for that kind of round.

@@ -26,7 +26,7 @@ That alone would drop clients that are counted today. Each of these has one answ
 | A network fault has silenced many | Uploads close early only without one client or a tenth, and only if the round passes. After one refusal the attempt waits for all. Otherwise the first clients to recover would reach the threshold, and exclude the rest. |
 | It has an earlier release | It declares nothing |
 
-Evaluations and statistics declare nothing, because no later round would count the client. [Nor does the round before an evaluation](bugs/early-close-drops-hospital-from-evaluation.md).
+Evaluations and statistics declare nothing, because no later round would count the client. [An evaluation also waits for a client that an earlier round has omitted](bugs/early-close-drops-hospital-from-evaluation.md).
 
 **What remains:** a client whose process or network is silent from before its send time until 1.25 s after its declared time, and returns before the deadline. It was counted, and now misses that round, uncharged.
 No rule that ends the wait can avoid that, because until it returns it is the same as a client that has crashed. The 1.25 s cover the pause of 1 s that the training time already tolerates, and a round trip.

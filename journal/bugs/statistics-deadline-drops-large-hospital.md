@@ -2,7 +2,8 @@
 
 A model tester found it. With `min_client_count = 3`, a covariance of 64 columns over 600,000 patients on two cores was late, and the study completed with 2% of its cohort.
 
-The agent gave statistics the short default of a training round, which grows only after a dropout. They now get the whole window, as an evaluation does, if the round may go ahead without a client.
-Such a round takes about 15 s instead of 3 with the default timeouts. If it needs every client, the short default stays: a dropout repeats the round with a longer time.
+The agent gave statistics the short default of a training round, which grows only after a dropout. The default now also covers a bound that follows from the statistics and the number of named patients, which the service knows.
 
-Test: `TestStatisticsGetTheWholeWindowUnlessADropoutRepeatsTheRound`.
+**The first fix failed.** It gave statistics the whole window. A second model tester showed that this left 2.7 to 4.5 s for the upload instead of 15, so a hospital with 1 Mbit/s missed the round.
+
+Tests: `TestStatisticsGetTheTimeThatTheirSumMayNeed` and `TestSumTimeGrowsWithPatientsAndProducts`.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -90,6 +91,20 @@ func (cache *groupCache) assignGroups(rows *selectedRows, where string, attribut
 	assigner, _ := cache.assignersByKey.LoadOrStore(fmt.Sprintf("%q %q %q", where, attribute.GetAttribute(), attribute.GetValues()),
 		sync.OnceValues(func() ([]uint8, error) { return rows.assignGroups(attribute) }))
 	return assigner.(func() ([]uint8, error))()
+}
+
+// ComputeMaxSumTime returns over three times what one processor needs for [Cohort.SumPatients]. It reads no record.
+func (layout *Layout) ComputeMaxSumTime(patientCount int) time.Duration {
+	const timePerBlock, timePerProduct = 100 * time.Nanosecond, 6 * time.Nanosecond
+	var timePerPatient time.Duration
+	for _, part := range layout.parts {
+		blockTime := timePerBlock
+		if _, isDense := part.function.(covariance); isDense {
+			blockTime += time.Duration(part.getBlockLength()) * timePerProduct
+		}
+		timePerPatient += time.Duration(len(part.partitions)) * blockTime
+	}
+	return time.Duration(patientCount) * timePerPatient
 }
 
 // SumPatients returns the sum of the vectors of the patients, who must be distinct.

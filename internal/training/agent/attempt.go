@@ -143,6 +143,8 @@ type Attempt struct {
 	// trainer is the study's state for this kind of round.
 	trainer *trainerState
 	timing  Timing
+	// summationTime is what a statistics round may need for the patients that it names. It is zero in other rounds.
+	summationTime time.Duration
 	// followsDropout is true if the attempt that the client dropped out of has ended before its upload deadline. This one then
 	// declares no send_delay, and its failure is not counted, so a stall or an outage counts once in each upload_timeout.
 	followsDropout bool

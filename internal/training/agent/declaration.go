@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
@@ -29,11 +28,9 @@ const (
 
 // computeSendDelay returns the join's send_delay, or nil if the client must be awaited until the upload deadline.
 func (attempt *Attempt) computeSendDelay() *durationpb.Duration {
-	// An evaluation or a statistics round has no later round that would count a client whom a fault has delayed. That client also
-	// misses it if the round before closes early.
-	precedesEvaluation := evaluation.IsEvaluationRound(attempt.feed.spec.StudySpec, attempt.GetID().GetRound()+1)
-	needsEveryClient := attempt.isEvaluation || precedesEvaluation || attempt.feed.spec.IsStatistics()
-	if needsEveryClient || attempt.followsDropout || attempt.timing.SendImmediately && attempt.timing.TrainingTime == 0 {
+	// An evaluation or a statistics round has no later round that would count a client whom a fault has delayed.
+	hasLaterRounds := !attempt.isEvaluation && !attempt.feed.spec.IsStatistics()
+	if !hasLaterRounds || attempt.followsDropout || attempt.timing.SendImmediately && attempt.timing.TrainingTime == 0 {
 		return nil
 	}
 	// On a congested link, the postponement would be as late as the upload.

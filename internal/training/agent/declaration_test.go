@@ -8,10 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
@@ -43,20 +41,6 @@ func TestJoinDeclaresTheLatestSendTime(t *testing.T) {
 		evaluation := *update.attempt
 		if evaluation.isEvaluation = true; evaluation.computeSendDelay() != nil {
 			t.Errorf("%s: an evaluation has a send_delay, expected none", name)
-		}
-	}
-}
-
-func TestRoundBeforeAnEvaluationDeclaresNoSendTime(t *testing.T) {
-	attempt := newTimedAttempt(t, 1, time.Second)
-	for interval, isExpected := range map[uint64]bool{2: false, 3: true} {
-		spec := *attempt.feed.spec
-		spec.StudySpec = proto.CloneOf(spec.StudySpec)
-		spec.Evaluation = &pomonav1.EvaluationSpec{Interval: interval}
-		firstRound := *attempt
-		firstRound.feed = &feed{spec: &spec}
-		if sendDelay := firstRound.computeSendDelay(); (sendDelay != nil) != isExpected {
-			t.Errorf("with an evaluation interval of %d, round 1 has the send_delay %v", interval, sendDelay)
 		}
 	}
 }

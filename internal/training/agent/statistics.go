@@ -85,7 +85,9 @@ func (attempt *Attempt) ContributeStatistics(ctx context.Context, cohort *Cohort
 	if cohort.specHash != attempt.feed.spec.Hash {
 		return attempt.wrapError("join", errors.New("the cohort is of another study"))
 	}
-	return attempt.runStages(ctx, cohort.patients, func(_ context.Context, _ *model.Model, update *Update) error {
+	timed := *attempt
+	timed.summationTime = attempt.feed.spec.StatisticsLayout.ComputeMaxSumTime(len(cohort.patients))
+	return timed.runStages(ctx, cohort.patients, func(_ context.Context, _ *model.Model, update *Update) error {
 		patientCount, sum := len(update.patients), cohort.values.SumPatients(cohort.findNumbers(update.patients))
 		return update.finishPatients(nil, patientCount, func() (outcome, error) {
 			return outcomeResult, update.accumulator.AddClippedSum(sum, patientCount)

@@ -84,20 +84,18 @@ func (attempt *Attempt) IsSampleVisible() bool {
 // Without a declared time, a short default keeps the rounds of a small study short. It grows only after a dropout, which the
 // service has seen, so it reveals no duration. It grows in two steps because each dropout costs the hospital a round.
 // An evaluation gets no short default, because a hospital that drops out of it is missing from the study's results.
-// Nor do statistics, unless a dropout repeats their round.
 func (attempt *Attempt) selectTrainingTime() time.Duration {
 	_, longest := attempt.feed.computeTrainingWindow()
-	spec := attempt.feed.spec
-	isDropoutFinal := attempt.isEvaluation || spec.IsStatistics() && spec.GetMinClientCount() < spec.GetClientCount()
+	firstTime := max(firstTrainingTime, attempt.summationTime)
 	switch lateCount := attempt.trainer.lateCount.Load(); {
 	case attempt.timing.TrainingTime > 0:
 		return min(attempt.timing.TrainingTime, longest)
-	case attempt.timing.SendImmediately || isDropoutFinal || attempt.getMechanism().SamplingRate < 1 || lateCount > 1:
+	case attempt.timing.SendImmediately || attempt.isEvaluation || attempt.getMechanism().SamplingRate < 1 || lateCount > 1:
 		return longest
 	case lateCount == 1:
-		return min(max(longest/3, 2*firstTrainingTime), longest)
+		return min(max(longest/3, 2*firstTime), longest)
 	default:
-		return min(firstTrainingTime, longest)
+		return min(firstTime, longest)
 	}
 }
 

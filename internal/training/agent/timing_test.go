@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
@@ -206,15 +205,12 @@ func TestOnlyTheDefaultTrainingTimeGrowsAfterLateness(t *testing.T) {
 	}
 }
 
-func TestStatisticsGetTheWholeWindowUnlessADropoutRepeatsTheRound(t *testing.T) {
+func TestStatisticsGetTheTimeThatTheirSumMayNeed(t *testing.T) {
 	attempt := newTimedAttempt(t, 1, 0)
 	_, longest := attempt.feed.computeTrainingWindow()
-	spec := *attempt.feed.spec
-	spec.StudySpec = proto.CloneOf(spec.StudySpec)
-	spec.Statistics, attempt.feed = []*pomonav1.Statistic{{}}, &feed{spec: &spec}
-	for minClientCount, expectedTime := range map[uint32]time.Duration{spec.ClientCount: firstTrainingTime, spec.ClientCount - 1: longest} {
-		if spec.MinClientCount = minClientCount; attempt.selectTrainingTime() != expectedTime {
-			t.Errorf("with min_client_count %d the training time is %v, expected %v", minClientCount, attempt.selectTrainingTime(), expectedTime)
+	for summationTime, expectedTime := range map[time.Duration]time.Duration{time.Second: firstTrainingTime, time.Minute: time.Minute, 2 * longest: longest} {
+		if attempt.summationTime = summationTime; attempt.selectTrainingTime() != expectedTime {
+			t.Errorf("with a summationTime of %v the training time is %v, expected %v", summationTime, attempt.selectTrainingTime(), expectedTime)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
+	"github.com/pomona-consortium/pomona/internal/study/evaluation"
 	"github.com/pomona-consortium/pomona/internal/training/roundwire"
 )
 
@@ -46,6 +47,15 @@ func (attempt *attempt) canOmitOverdue(admission *admission, overdueCount int) b
 	}
 	survived, err := admission.round.CheckSurvivors()
 	return err == nil && attempt.checkSurvivors(admission.selectMembers(survived)) == nil
+}
+
+// computeEvaluationDelay gives a client that a round has omitted as long to return as it would have had without the early close.
+// No later round would count it in an evaluation's results.
+func (runner *studyRunner) computeEvaluationDelay(now time.Time) time.Duration {
+	if runner.record.GetReleasePending() || !evaluation.IsEvaluationRound(runner.definition.spec.StudySpec, runner.record.GetCurrentRound()) {
+		return 0
+	}
+	return runner.earlyCloseDeadline.Sub(now)
 }
 
 // PostponeUpload implements pomonav1connect.AggregatorServiceHandler.

@@ -66,3 +66,27 @@ func TestUploadsCloseEarlyOnlyIfTheRoundCanOmitTheOverdueClients(t *testing.T) {
 		})
 	}
 }
+
+func TestEvaluationAwaitsTheDeadlineOfARoundThatClosedEarly(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var started *aggregator
+	cluster.startAggregator(t, "only", func(configured *aggregator) { started = configured })
+	study := cluster.createStudy(t, "evaluated", []int{0, 1, 2, 3, 4, 5}, smallParameterCount, func(spec *pomonav1.StudySpec) {
+		spec.RoundCount, spec.Evaluation = 3, &pomonav1.EvaluationSpec{}
+		spec.JoinTimeout, spec.UploadTimeout = durationpb.New(15*time.Second), durationpb.New(30*time.Second)
+	})
+	study.clients[0].sendDelay = durationpb.New(0)
+	first := study.waitForAttempt(nil)
+	survivors := study.joinClients(first, study.clients)[1:]
+	uploadDeadline := requireValue(started.findAttempt(first.GetAttempt()))(t).admission.uploadDeadline
+	study.uploadVectors(survivors)
+	study.waitForRelease(survivors)
+
+	study.clients[0].sendDelay = nil
+	second, survivors := study.runAttempt(first.GetAttempt())
+	study.waitForRelease(survivors)
+	if third := study.waitForAttempt(second.GetAttempt()); third.GetAttempt().GetRound() != 3 || time.Now().Before(uploadDeadline) {
+		t.Errorf("attempt %v opened %v before round 1's upload deadline, expected the evaluation after it", third.GetAttempt(), time.Until(uploadDeadline))
+	}
+}

@@ -262,6 +262,9 @@ func (runner *studyRunner) collectUploads(ctx context.Context, attempt *attempt,
 	if err := attempt.waitForUploads(ctx, admission); err != nil {
 		return nil, err
 	}
+	if _, overdueCount := admission.uploads.CountClients(); overdueCount > 0 {
+		runner.earlyCloseDeadline = admission.uploadDeadline
+	}
 	closed, err := admission.round.Close()
 	if err != nil {
 		if hasTrainingTime {

@@ -79,6 +79,8 @@ type studyRunner struct {
 	acceptingNonces map[int]secagg.Nonce
 	// prefersLocalEpoch is an input of selectEpoch.
 	prefersLocalEpoch bool
+	// earlyCloseDeadline is the upload deadline of the latest attempt that closed without its overdue clients.
+	earlyCloseDeadline time.Time
 	// committedLog belongs to the latest attempt that this runner committed.
 	committedLog *stageLog
 	// lastCommit summarizes that attempt. Clients settle their accounts from it, without a call of their own.
@@ -169,6 +171,10 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	}
 	runner.record = study
 	now := time.Now()
+	if delay := runner.computeEvaluationDelay(now); delay > 0 {
+		runner.nextAttemptTime.Store(new(now.Add(delay)))
+		return transport.Sleep(idleCtx, min(delay, maxFailureDelay))
+	}
 	_, attemptDelay := runner.definition.schedule.planAttempt(now, study.GetChargedSlot())
 	runner.nextAttemptTime.Store(new(now.Add(attemptDelay)))
 	if runner.reserveModelMemory() || study.GetReleasePending() {

@@ -1,12 +1,11 @@
-# An aggregator that no client reached stalled a running study for 70 s
+# An aggregator that no client reaches keeps its study for 70 s
 
-- **Found by:** a model tester. It was a known issue, with a test that was expected to fail.
-- **How it showed:** With a period of 5 s, the next release came 71 s after the aggregator's port began to reset connections, and 75 s after it fell silent.
-- **Cause:** A waiting client calls only once a minute, so the aggregator waited longer than that for a call.
-- **Fix:** It also gives a study up if an attempt has been due for 10 s without a waiting client. Both faults now take 16 s, in one run each. A dead poll opens one attempt, which nobody joins.
-  The rule applies once in each round, and its time starts again after an outage of the decision group.
-- **Rejected:** 10 s without a call, which would move a study between any two rounds for which its clients do not poll. Reports from clients through the ledger, which need a new command, and a rule for hospitals that disagree.
-- **Cost:** A study whose trainers have all stopped visits each aggregator once, for 10 s instead of 70.
-- **What remains:** A study's first round still waits 70 s. Its aggregator sees the same as if the trainers had not started, which is usual, and each such move stops the balancing toward one aggregator.
-  `TestAggregatorWithoutClientsGivesItsStudyUpWithinALease` shows that, and is expected to fail.
-- **Test:** `TestStudyMovesSoonAfterAnAttemptIsDueWithoutAClient`.
+**This bug is open.** A model tester found it. The aggregator reaches the ledger, so it renews its lease, and only the timeout for a study without clients' calls ends that.
+
+**A fix was tried, and undone.** After a study's first round, the aggregator gave it up once an attempt had been due for 10 s and no client waited. The next release then came after 16 s, against 71 to 75 s.
+But a second model tester ran Go programs that work for 10 to 14 s between rounds. Their healthy study moved in every round, and 3 of 7 rounds had an attempt aborted. If one hospital could not reach
+the spare aggregator, every second round was charged without it. That is worse than a stall of 70 s.
+
+An aggregator cannot tell busy clients from unreachable ones. A fix needs the clients' own evidence, such as a report to the ledger that their calls to the holder fail.
+
+Test: `TestAggregatorWithoutClientsGivesItsStudyUpWithinALease`, which is expected to fail.

@@ -23,7 +23,6 @@ func findStallDelay(t *testing.T, advanceSecond func(*testing.T, *studyRunner)) 
 	return delay
 }
 
-// Before a study's first round, that looks like a study whose trainers have not started.
 func TestAggregatorWithoutClientsGivesItsStudyUpWithinALease(t *testing.T) {
 	delay := findStallDelay(t, func(*testing.T, *studyRunner) {})
 	testutil.ExpectFailure(t, delay > 2*leaseDuration, "the study is reported after %v", delay)

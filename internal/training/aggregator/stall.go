@@ -21,9 +21,6 @@ const (
 	// clientStallTimeout exceeds the interval of a waiting client's calls. It doubles, up to maxStallTimeout, each time
 	// that a study stalls in the same round, because a study whose trainers have stopped looks the same.
 	clientStallTimeout = roundwire.AwaitTimeout + 10*time.Second
-	// dueAttemptTimeout replaces it, once in each round, while an attempt could open and no client waits for one. It does not
-	// apply in the first round, whose trainers may not have started.
-	dueAttemptTimeout = 2 * leaseDuration
 	// maxStallTimeout is also how long after a stall the groups move no study here for balance.
 	maxStallTimeout = 10 * time.Minute
 )
@@ -52,9 +49,7 @@ type studyStall struct {
 	// clientStallRound is the round of the latest report for a lack of clients, or 0.
 	clientStallRound uint64
 	// idleStart is when the study was last assigned, called by a client, busy or reported.
-	idleStart time.Time
-	// dueTime is when an attempt may open, while the runner waits for a client. Otherwise it is zero.
-	dueTime, renewalTime                         time.Time
+	idleStart                                    time.Time
 	clientTimeout, trusteeTimeout, ledgerTimeout time.Duration
 	// The spans are of the failures since the last report.
 	trusteeFailures, ledgerFailures, clientFailures failureSpan
@@ -82,28 +77,6 @@ func (detector *stallDetector) updateStall(study string, update func(*studyStall
 func (detector *stallDetector) recordClientCall(study string, now time.Time) {
 	detector.hasClientCalled.Store(true)
 	detector.updateStall(study, func(stall *studyStall) { stall.idleStart = now })
-}
-
-// setDueTime can precede the study's first renewal after a release.
-func (detector *stallDetector) setDueTime(study string, dueTime time.Time) {
-	detector.mutex.Lock()
-	defer detector.mutex.Unlock()
-	detector.getStallLocked(study).dueTime = dueTime
-}
-
-func (detector *stallDetector) getStallLocked(study string) *studyStall {
-	detector.createMapsLocked()
-	if detector.stallsByStudy[study] == nil {
-		detector.stallsByStudy[study] = &studyStall{}
-	}
-	return detector.stallsByStudy[study]
-}
-
-func (detector *stallDetector) createMapsLocked() {
-	if detector.stallsByStudy == nil {
-		detector.stallsByStudy, detector.deferralTimesByStudy = map[string]*studyStall{}, map[string]time.Time{}
-		detector.unexplainedStalls = map[string]struct{}{}
-	}
 }
 
 // recordClientFailure records an attempt that too few clients joined or finished.
@@ -151,9 +124,16 @@ func (detector *stallDetector) awaitsClient() bool {
 func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now time.Time) (names []string) {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
-	detector.createMapsLocked()
+	if detector.stallsByStudy == nil {
+		detector.stallsByStudy, detector.deferralTimesByStudy = map[string]*studyStall{}, map[string]time.Time{}
+		detector.unexplainedStalls = map[string]struct{}{}
+	}
 	for _, study := range studies {
-		stall := detector.getStallLocked(study.GetName())
+		stall := detector.stallsByStudy[study.GetName()]
+		if stall == nil {
+			stall = &studyStall{}
+			detector.stallsByStudy[study.GetName()] = stall
+		}
 		if study.GetCurrentRound() == stall.clientStallRound {
 			// No other aggregator has advanced it either.
 			delete(detector.unexplainedStalls, study.GetName())
@@ -162,7 +142,7 @@ func (detector *stallDetector) listStalledStudies(studies []*pomonav1.Study, now
 			detector.unexplainedDeferralTime = now
 		}
 		stall.applyRenewal(study, now)
-		lacksClients := max(now.Sub(stall.idleStart), stall.clientFailures.getDuration()) >= stall.clientTimeout || stall.isAttemptOverdue(now)
+		lacksClients := max(now.Sub(stall.idleStart), stall.clientFailures.getDuration()) >= stall.clientTimeout
 		lacksTrustees := stall.trusteeFailures.getDuration() >= stall.trusteeTimeout
 		if lacksTrustees && stall.trusteeTimeout == trusteeStallTimeout {
 			detector.deferralTimesByStudy[allStudies] = now
@@ -211,16 +191,8 @@ func (stall *studyStall) applyRenewal(study *pomonav1.Study, now time.Time) {
 		stall.restartTimeouts(now)
 	case study.GetReleasePending() || study.GetUndecidedState() != pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED:
 		stall.idleStart = now
-	case !stall.dueTime.IsZero() && now.Sub(stall.renewalTime) >= leaseDuration:
-		// During an outage of the group, clients cannot look this process up.
-		stall.idleStart = now
 	}
-	stall.round, stall.assignmentNumber, stall.renewalTime = study.GetCurrentRound(), study.GetAssignmentNumber(), now
-}
-
-func (stall *studyStall) isAttemptOverdue(now time.Time) bool {
-	return stall.round > 1 && stall.round != stall.clientStallRound && !stall.dueTime.IsZero() &&
-		min(now.Sub(stall.dueTime), now.Sub(stall.idleStart)) >= dueAttemptTimeout
+	stall.round, stall.assignmentNumber = study.GetCurrentRound(), study.GetAssignmentNumber()
 }
 
 func (stall *studyStall) restartTimeouts(now time.Time) {

@@ -6,17 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
-	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 func TestStallDetector(t *testing.T) {
@@ -349,63 +345,6 @@ func TestOnlyANewRoundRenewsAnExpiredDeferral(t *testing.T) {
 	other.CurrentRound++
 	if detector.listStalledStudies([]*pomonav1.Study{other}, expiryTime); !detector.hasRecentStall(expiryTime) {
 		t.Error("hasRecentStall is false after a new round, expected a renewed deferral")
-	}
-}
-
-// idleLedger serves one study, and no model.
-type idleLedger struct {
-	pomonav1connect.LedgerServiceClient
-	study *pomonav1.Study
-}
-
-func (ledger idleLedger) GetStudy(context.Context, *pomonav1.GetStudyRequest) (*pomonav1.GetStudyResponse, error) {
-	return &pomonav1.GetStudyResponse{Study: ledger.study}, nil
-}
-
-func TestStudyMovesSoonAfterAnAttemptIsDueWithoutAClient(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		round uint64
-		// The next slot starts at slotSecond, and no renewal succeeds from second 1 until outageEndSecond.
-		slotSecond, outageEndSecond int
-		isNewHolder, hasClient      bool
-		expectedSeconds             []int
-	}{
-		"clients are cut off":   {round: 2, expectedSeconds: []int{10}},
-		"none finds the holder": {round: 2, isNewHolder: true, expectedSeconds: []int{10}},
-		"slot is not due":       {round: 2, slotSecond: 30, expectedSeconds: []int{40}},
-		"outage of the group":   {round: 2, outageEndSecond: 20, expectedSeconds: []int{30}},
-		"a client waits":        {round: 2, slotSecond: 30, hasClient: true},
-		"first round":           {round: 1},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			study := &pomonav1.Study{Name: "study", State: pomonav1.StudyState_STUDY_STATE_RUNNING, CurrentRound: testCase.round}
-			runner := newStudyRunner(&aggregator{ledger: idleLedger{study: study}, modelMemory: semaphore.NewWeighted(0)}, "study", nil)
-			runner.definition = &studyDefinition{schedule: newSchedule(&studyspec.Spec{StudySpec: &pomonav1.StudySpec{
-				StartTime: timestamppb.New(time.Now().Add(time.Duration(testCase.slotSecond) * time.Second)),
-			}})}
-			if testCase.hasClient {
-				runner.broadcaster.addWaiters(1)
-			}
-			if testCase.isNewHolder {
-				go func() { _ = runner.advanceStudy(ctx, ctx) }()
-			} else {
-				go func() { _, _ = runner.waitForSlot(ctx, 0) }()
-			}
-			var seconds []int
-			for second := range 60 {
-				synctest.Wait()
-				isRenewed := second == 0 || second >= testCase.outageEndSecond
-				if isRenewed && runner.aggregator.stalls.listStalledStudies([]*pomonav1.Study{study}, time.Now()) != nil {
-					seconds = append(seconds, second)
-				}
-				time.Sleep(time.Second)
-			}
-			if !slices.Equal(seconds, testCase.expectedSeconds) {
-				t.Errorf("%s: stalls are at %v s, expected %v s", name, seconds, testCase.expectedSeconds)
-			}
-		})
 	}
 }
 

@@ -156,13 +156,9 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if study.GetState() != pomonav1.StudyState_STUDY_STATE_RUNNING && !study.GetReleasePending() {
 		return transport.Sleep(idleCtx, ledgerPollInterval)
 	}
-	if err := runner.loadDefinition(study); err != nil {
-		return err
-	}
 	if !study.GetReleasePending() && !runner.hasRecentRequest() {
 		// A study without clients holds no model. The next step reads the study again.
 		runner.evictModel()
-		defer runner.startClientWait(study.GetChargedSlot())()
 		select {
 		case <-runner.requestArrived:
 		case <-idleCtx.Done():
@@ -170,6 +166,9 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 		return nil
 	}
 	runner.record = study
+	if err := runner.loadDefinition(study); err != nil {
+		return err
+	}
 	now := time.Now()
 	if delay := runner.computeEvaluationDelay(now); delay > 0 {
 		runner.nextAttemptTime.Store(new(now.Add(delay)))
@@ -262,9 +261,7 @@ var errNoClient = errors.New("no client is waiting for an attempt")
 func (runner *studyRunner) waitForSlot(ctx context.Context, chargedSlot uint64) (plan, error) {
 	for {
 		waitCtx, cancel := context.WithTimeout(ctx, idleModelTimeout)
-		endWait := runner.startClientWait(chargedSlot)
 		err := runner.broadcaster.waitForClient(waitCtx)
-		endWait()
 		if cancel(); err != nil {
 			return plan{}, cmp.Or(ctx.Err(), errNoClient)
 		}
@@ -279,14 +276,6 @@ func (runner *studyRunner) waitForSlot(ctx context.Context, chargedSlot uint64) 
 			return plan{}, err
 		}
 	}
-}
-
-// startClientWait tells the stall detector when an attempt could open, until endWait is called.
-func (runner *studyRunner) startClientWait(chargedSlot uint64) (endWait func()) {
-	now := time.Now()
-	_, delay := runner.definition.schedule.planAttempt(now, chargedSlot)
-	runner.aggregator.stalls.setDueTime(runner.name, now.Add(delay))
-	return func() { runner.aggregator.stalls.setDueTime(runner.name, time.Time{}) }
 }
 
 // waitBeforeRetry backs off, so that a study whose attempts keep being refused writes few of them.

@@ -92,7 +92,7 @@ func TestDrainedNodeIsNoMemberOfARestore(t *testing.T) {
 	cluster.restoreNodes(cluster.LedgerNodes[1:])
 	cluster.createPolicy("later")
 	cluster.killProcesses(cluster.LedgerNodes[1])
-	if nodes := cluster.prepareLostNodes(); placement.FindNode(nodes, 1).GetState() != placement.Removed {
+	if nodes := cluster.prepareLostNodes(); len(nodes) != 2 || nodes[1].Id != 1 || nodes[1].State != placement.Removed {
 		t.Errorf("lost_nodes of the second restore is %v, expected node 1 to stay removed", nodes)
 	}
 }

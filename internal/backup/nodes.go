@@ -54,7 +54,7 @@ func selectRestoredNodes(settings *config.Ledger, lostNodes []*pomonav1.LedgerNo
 // AppendRemovedNodes appends to nodes those of earlierNodes that are removed, and that nodes lacks.
 func AppendRemovedNodes(nodes, earlierNodes []*pomonav1.LedgerNode) []*pomonav1.LedgerNode {
 	for _, node := range earlierNodes {
-		if node.State == placement.Removed && placement.FindNode(nodes, node.Id) == nil {
+		if node.State == placement.Removed && !slices.ContainsFunc(nodes, func(other *pomonav1.LedgerNode) bool { return other.Id == node.Id }) {
 			nodes = append(nodes, node)
 		}
 	}

@@ -47,8 +47,10 @@ type Host struct {
 	excusedPeers   sync.Map
 	handleDatagram atomic.Pointer[func(senderID uint64, payload []byte)]
 
-	steal      stealMeter
-	isImpaired atomic.Bool
+	steal stealMeter
+	// refusedBytes is not zero while the node is impaired.
+	refusedBytes atomic.Int64
+	isSubstitute atomic.Bool
 
 	// lifecycleMutex is held while a replica starts, stops or is deleted, and
 	// while the host closes. Only its holder changes runners, under runnersMutex.

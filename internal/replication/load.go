@@ -121,20 +121,32 @@ func (loop *loop) tickLoad() {
 
 func (loop *loop) getLoad() network.Load {
 	isCatchingUp := slices.ContainsFunc(loop.runners, func(runner *runner) bool { return runner.core.IsCatchingUp() })
-	return network.Load{
-		SpreadLevel: loop.spread.level, IsCatchingUp: isCatchingUp, StealPercent: int(loop.host.steal.percent.Load()), IsImpaired: loop.host.isImpaired.Load(),
+	load := network.Load{SpreadLevel: loop.spread.level, IsCatchingUp: isCatchingUp, StealPercent: int(loop.host.steal.percent.Load())}
+	refusedBytes := int(loop.host.refusedBytes.Load())
+	load.IsImpaired, load.IsSubstitute = refusedBytes > 0, loop.host.isSubstitute.Load()
+	if load.IsImpaired && slices.ContainsFunc(loop.runners, func(runner *runner) bool { return runner.core.GetLeadership().IsLeader }) {
+		load.RequestedBytes = refusedBytes
 	}
+	return load
 }
 
-// SetImpaired states whether this node would fail calls as a leader, although it replicates. It then ranks after all others.
-func (host *Host) SetImpaired(isImpaired bool) { host.isImpaired.Store(isImpaired) }
+// SetImpairment states that this node would fail calls as a leader, because it cannot archive refusedBytes. Zero ends that.
+// An impaired node ranks after all others, and hands its groups only to a substitute.
+func (host *Host) SetImpairment(refusedBytes int) { host.refusedBytes.Store(int64(refusedBytes)) }
 
-// HasImpairedPeer reports whether another node is known to have passed true to [Host.SetImpaired].
-func (host *Host) HasImpairedPeer() bool { return host.network.HasImpairedPeer() }
+// GetRequestedBytes returns the highest size that a peer that leads has passed to [Host.SetImpairment], or zero.
+func (host *Host) GetRequestedBytes() int { return host.network.GetRequestedBytes() }
+
+// SetSubstitute states whether this node has archived as much as [Host.GetRequestedBytes] has asked for.
+func (host *Host) SetSubstitute(isSubstitute bool) { host.isSubstitute.Store(isSubstitute) }
+
+func (runner *runner) IsNodeSubstitute(nodeID uint64) bool {
+	return runner.host.network.IsSubstitute(nodeID)
+}
 
 func (runner *runner) IsNodeImpaired(nodeID uint64) bool {
 	if nodeID == runner.host.config.NodeID {
-		return runner.host.isImpaired.Load()
+		return runner.host.refusedBytes.Load() > 0
 	}
 	return runner.host.network.IsImpaired(nodeID)
 }

@@ -3,10 +3,10 @@
 - **Found by:** a model tester.
 - **How it showed:** The leading node lost its mounts, which worked on the other two. It led every group for 90 s, and every enrollment failed.
 - **Cause:** Only the node's own gate knew of its outage.
-- **Fix:** The node tells its peers that it is impaired, and the choice of leaders ranks it last. If all are impaired, the order is the usual one, so nothing moves.
-  A node without entries used to check a location only by a listing, which a full or read-only one passes. Each leader would have failed, handed over and looked healthy again.
-  So a failed location now recovers only through a write, of the refused segment's size during an outage, and all nodes write such probes while a peer is impaired.
+- **Fix:** The node tells its peers that it is impaired, and ranks last. While it leads, it also tells them the size of its refused segment. It hands over only to a peer that has since stored a probe of that size.
+  A failed location recovers only through a write, because a full or read-only one passes a listing.
+- **What failed:** The first version handed over to any peer that had not reported an impairment within 3 s. A model tester showed that silence is no evidence: with a nearly full disk, with hanging writes and during an upgrade,
+  the leaders moved 8 to 24 times although no node could write, and 29 to 36 of about 40 small transactions failed. It also refused a peer at a round trip of 100 ms, although that was the only writer.
 - **Rejected:** Probes at all times, which cost each idle node two requests a second and fill a bucket with versioning.
-- **Cost:** A new frame between nodes. If a location refuses only large objects, or lets only writes hang, each node may lead once before the leaders rest.
-  A node that restarts with a hung mount can lead for a few seconds.
-- **Test:** `TestLeadersLeaveANodeThatCannotWriteTheArchive`, `TestEveryNodeFindsAFullLocationWithoutLeading`, `TestImpairedVoterRanksAfterAllOthers`.
+- **Cost:** Two new frames between nodes, so leaders move only from cluster version 5 on. A node that restarts with a hung or full location can lead for a few seconds.
+- **Test:** `TestLeadersLeaveANodeThatCannotWriteTheArchive`, `TestPeersProbeWithTheSizeOfTheRefusedSegment`, `TestLeadershipMovesOnlyFromAnImpairedNodeToASubstitute`.

@@ -13,6 +13,7 @@
 //	maintenance.go  backfill, and pruning by the catalog's leader
 //	pacer.go        the rate of backfills
 //	location.go     one location's checks and failures
+//	substitute.go   the evidence on which a leader that can write no location hands over
 //	growth.go       the decision groups that were added to the running ledger
 //	independence.go a location counts once, and never inside a data directory
 //	lostlocation.go the return of a location that was dropped as lost
@@ -194,6 +195,7 @@ func (archiver *Archiver) Run(ctx context.Context) {
 	running.Go(func() { archiver.repairReadDamage(ctx) })
 	running.Go(func() { archiver.recheckLosses(ctx) })
 	running.Go(func() { archiver.sampleSlots(ctx) })
+	running.Go(func() { archiver.probeForPeers(ctx) })
 	archiver.writeSegments(ctx)
 	running.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -219,6 +220,9 @@ type faultyBucket struct {
 	// A write of the object with the base name blockedName sets hasBlocked, and never ends.
 	blockedName atomic.Pointer[string]
 	hasBlocked  atomic.Bool
+	// Unless maxObjectBytes is zero, a larger object is refused, and refusedNames has its base name.
+	maxObjectBytes atomic.Int64
+	refusedNames   sync.Map
 }
 
 func startFaultyBucket(t *testing.T) *faultyBucket {
@@ -236,7 +240,9 @@ func startFaultyBucket(t *testing.T) *faultyBucket {
 			bucket.hasBlocked.Store(true)
 			<-t.Context().Done()
 		}
-		if bucket.isFull.Load() && request.Method == http.MethodPut {
+		maxBytes := bucket.maxObjectBytes.Load()
+		if request.Method == http.MethodPut && (bucket.isFull.Load() || maxBytes > 0 && request.ContentLength > maxBytes) {
+			bucket.refusedNames.Store(filepath.Base(request.URL.Path), true)
 			writer.WriteHeader(http.StatusForbidden)
 			fmt.Fprint(writer, "<Error><Code>QuotaExceeded</Code><Message>the bucket is full</Message></Error>")
 			return

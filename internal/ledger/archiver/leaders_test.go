@@ -1,11 +1,13 @@
 package archiver_test
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
@@ -40,20 +42,28 @@ func TestLeadersLeaveANodeThatCannotWriteTheArchive(t *testing.T) {
 	f.enrollPatients(0, 10)
 }
 
-// Leaders stay if all nodes are impaired, so the nodes that have no entries to write must find a full location too.
-func TestEveryNodeFindsAFullLocationWithoutLeading(t *testing.T) {
+// A nearly full location takes a small probe, which would pass for evidence that another node can write the segment.
+func TestPeersProbeWithTheSizeOfTheRefusedSegment(t *testing.T) {
 	bucket := startFaultyBucket(t)
 	f := startFixture(t, localcluster.Options{ArchiveLocations: []string{bucket.location}})
-	f.enrollPatients(0, 1)
-	bucket.isFull.Store(true)
-	testutil.WaitUntil(t, "a withdrawal fails for the archive", func() bool {
-		err := f.withdrawPatient(f.newBriefContext(), 0)
+	f.waitUntilLeadersGather()
+	bucket.maxObjectBytes.Store(8000)
+	numbers := make([]int, 2000)
+	for index := range numbers {
+		numbers[index] = index
+	}
+	request := &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: joinTokens(numbers...)}
+	testutil.WaitUntil(t, "an enrollment fails for the archive", func() bool {
+		_, err := f.hospital.EnrollPatients(f.newBriefContext(), request)
 		return err != nil && strings.Contains(err.Error(), outageText)
 	})
-	if location := f.waitForFailures(0); !strings.Contains(location.Error, "the bucket is full") {
-		t.Errorf("the error is %q, expected the full bucket", location.Error)
-	}
-	bucket.isFull.Store(false)
-	f.waitUntilCaughtUp()
-	testutil.RequireNoError(t, f.withdrawPatient(f.ctx, 0))
+	testutil.WaitUntil(t, "the bucket has refused a probe of a node that has not failed", func() bool {
+		failedIDs := f.getReport().Archive.Locations[0].FailedNodeIDs
+		return slices.ContainsFunc([]uint64{1, 2, 3}, func(nodeID uint64) bool {
+			_, isRefused := bucket.refusedNames.Load(fmt.Sprint(nodeID))
+			return isRefused && !slices.Contains(failedIDs, nodeID)
+		})
+	})
+	bucket.maxObjectBytes.Store(0)
+	testutil.Must(f.hospital.EnrollPatients(f.ctx, request))
 }

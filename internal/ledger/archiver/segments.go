@@ -107,7 +107,11 @@ func (loop *segmentLoop) countWrites() {
 			location.hasLoggedFailure = false
 		}
 	}
-	loop.host.SetImpaired(outage != nil && len(loop.locations) > 0)
+	if outage != nil && len(loop.locations) > 0 {
+		loop.host.SetImpairment(max(int(loop.refusedBytes.Load()), 1))
+	} else {
+		loop.host.SetImpairment(0)
+	}
 	loop.mutex.Unlock()
 	if outage == nil {
 		loop.outage.Store(nil)
@@ -199,7 +203,6 @@ func (loop *segmentLoop) startWrite(ctx context.Context, settings *pomonav1.Arch
 		sealed = new(archive.SealedSegment)
 		*sealed, sealErr = loop.epoch.SealSegment(archive.FormatSegmentName(segment.TimeUnixMs, loop.writerID, loop.sequence), segment)
 	}
-	hasImpairedPeer := loop.host.HasImpairedPeer()
 	loop.mutex.Lock()
 	defer loop.mutex.Unlock()
 	write := loop.writer.StartWrite(sealed != nil, time.Now())
@@ -216,7 +219,7 @@ func (loop *segmentLoop) startWrite(ctx context.Context, settings *pomonav1.Arch
 			continue
 		}
 		// A full or read-only location passes a check, so a node without entries would attract leaders that then fail.
-		needsProbe := sealed == nil && (location.state.HasFailed() || hasImpairedPeer)
+		needsProbe := sealed == nil && location.state.HasFailed()
 		// A location that is not known to be right gets no object, which could fill the disk under an absent mount.
 		needsCheck := sealed == nil || location.state.HasFailed() || !location.hasCheckedKey.Load()
 		loop.attempts.Go(func() {

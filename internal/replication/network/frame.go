@@ -35,17 +35,20 @@ const (
 	frameCatchingUp
 	// frameSteal holds [Load.StealPercent].
 	frameSteal
-	// frameImpaired has no payload, and stands for [Load.IsImpaired].
+	// frameImpaired stands for [Load.IsImpaired], and holds [Load.RequestedBytes].
 	frameImpaired
+	// frameSubstitute has no payload, and stands for [Load.IsSubstitute].
+	frameSubstitute
 )
 
 type frame struct {
-	kind         frameKind
-	message      *wire.Message
-	timestamp    time.Duration
-	heartbeats   []*wire.Message
-	spreadLevel  int
-	stealPercent int
+	kind           frameKind
+	message        *wire.Message
+	timestamp      time.Duration
+	heartbeats     []*wire.Message
+	spreadLevel    int
+	stealPercent   int
+	requestedBytes int
 }
 
 func (frame frame) estimateSize() int {
@@ -73,6 +76,8 @@ func appendFrame(buffer []byte, frame frame) []byte {
 		buffer = wire.AppendIntegers(buffer, uint64(frame.spreadLevel))
 	case frameSteal:
 		buffer = wire.AppendIntegers(buffer, uint64(frame.stealPercent))
+	case frameImpaired:
+		buffer = wire.AppendIntegers(buffer, uint64(frame.requestedBytes))
 	case framePing, framePong:
 		buffer = wire.AppendIntegers(buffer, uint64(frame.timestamp))
 	}
@@ -92,7 +97,7 @@ func readFrame(reader io.Reader, from, to uint64) (frame, error) {
 		return frame{}, err
 	}
 	result, length := frame{kind: frameKind(header[0])}, binary.BigEndian.Uint32(header[1:])
-	if result.kind > frameImpaired || length > maxFrameBytes {
+	if result.kind > frameSubstitute || length > maxFrameBytes {
 		return frame{}, fmt.Errorf("%w: frame has kind %d and length %d", wire.ErrMalformed, result.kind, length)
 	}
 	payload := make([]byte, length)
@@ -118,6 +123,8 @@ func readFrame(reader io.Reader, from, to uint64) (frame, error) {
 		result.spreadLevel = int(decoder.ReadBounded("spread level", math.MaxUint8))
 	case frameSteal:
 		result.stealPercent = int(decoder.ReadBounded("steal percent", 100))
+	case frameImpaired:
+		result.requestedBytes = int(decoder.ReadBounded("requested bytes", maxFrameBytes))
 	case framePing, framePong:
 		result.timestamp = time.Duration(decoder.ReadBounded("timestamp", math.MaxInt64))
 	}

@@ -17,6 +17,9 @@ type Load struct {
 	StealPercent int
 	// IsImpaired is true while the node could not answer calls as a leader, although it replicates.
 	IsImpaired bool
+	// RequestedBytes is set while an impaired node leads. A peer that can store so many bytes becomes its substitute.
+	RequestedBytes int
+	IsSubstitute   bool
 }
 
 // catchUpLifetime is how long a peer's frameCatchingUp counts.
@@ -25,7 +28,7 @@ const catchUpLifetime = 3 * PingInterval
 // stealLifetime is how long a peer's frameSteal counts. A peer without steal time sends none.
 const stealLifetime = 2 * time.Second
 
-// impairmentLifetime is how long a peer's frameImpaired counts.
+// impairmentLifetime is how long a peer's frameImpaired or frameSubstitute counts.
 const impairmentLifetime = 2 * time.Second
 
 // spreadLevelLifetime is how long a peer's frameSpreadLevel counts. A peer at level zero sends none.
@@ -94,11 +97,11 @@ func (network *Network) GetStealPercent(nodeID uint64) int {
 	return 0
 }
 
-func (network *Network) recordImpairment(nodeID uint64) {
+func (network *Network) recordImpairment(nodeID uint64, requestedBytes int) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	if peer := network.peers[nodeID]; peer != nil {
-		peer.impairmentEndTime = time.Now().Add(impairmentLifetime)
+		peer.impairmentEndTime, peer.requestedBytes = time.Now().Add(impairmentLifetime), requestedBytes
 	}
 }
 
@@ -109,16 +112,32 @@ func (network *Network) IsImpaired(nodeID uint64) bool {
 	return network.peers[nodeID].isImpaired()
 }
 
-// HasImpairedPeer reports whether [Network.IsImpaired] is true for any peer.
-func (network *Network) HasImpairedPeer() bool {
+// GetRequestedBytes returns the highest [Load.RequestedBytes] of any impaired peer, or zero.
+func (network *Network) GetRequestedBytes() (sizeBytes int) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	for _, peer := range network.peers {
 		if peer.isImpaired() {
-			return true
+			sizeBytes = max(sizeBytes, peer.requestedBytes)
 		}
 	}
-	return false
+	return sizeBytes
+}
+
+func (network *Network) recordSubstitute(nodeID uint64) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if peer := network.peers[nodeID]; peer != nil {
+		peer.substituteEndTime = time.Now().Add(impairmentLifetime)
+	}
+}
+
+// IsSubstitute reports whether nodeID has recently passed [Load.IsSubstitute] to [Network.SendPings].
+func (network *Network) IsSubstitute(nodeID uint64) bool {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	peer := network.peers[nodeID]
+	return peer != nil && !peer.isImpaired() && time.Now().Before(peer.substituteEndTime)
 }
 
 func (peer *peer) isImpaired() bool { return peer != nil && time.Now().Before(peer.impairmentEndTime) }

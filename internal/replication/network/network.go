@@ -86,8 +86,9 @@ type peer struct {
 	// stealPercent counts until stealEndTime. The network's mutex guards both.
 	stealPercent int
 	stealEndTime time.Time
-	// impairmentEndTime is guarded by the network's mutex.
-	impairmentEndTime time.Time
+	// requestedBytes counts until impairmentEndTime. The network's mutex guards these three.
+	requestedBytes                       int
+	impairmentEndTime, substituteEndTime time.Time
 }
 
 // New returns a network that dials peers on demand.
@@ -217,7 +218,9 @@ func (network *Network) SendPings(load Load) {
 			network.enqueueFrame(peer.control, frame{kind: frameCatchingUp})
 		}
 		if sendsLoad && load.IsImpaired {
-			network.enqueueFrame(peer.control, frame{kind: frameImpaired})
+			network.enqueueFrame(peer.control, frame{kind: frameImpaired, requestedBytes: min(load.RequestedBytes, maxFrameBytes)})
+		} else if sendsLoad && load.IsSubstitute {
+			network.enqueueFrame(peer.control, frame{kind: frameSubstitute})
 		}
 		if sendsLoad && load.StealPercent > 0 {
 			network.enqueueFrame(peer.control, frame{kind: frameSteal, stealPercent: load.StealPercent})

@@ -179,11 +179,11 @@ func TestSpreadLevelReachesThePeer(t *testing.T) {
 	sender.GetRoundTrip(2)
 	receiver.GetRoundTrip(1)
 	for deadline := time.Now().Add(time.Minute); receiver.GetSpreadLevel(1) != 2 || receiver.GetHighestSpreadLevel() != 2 ||
-		!receiver.IsCatchingUp(1) || receiver.GetStealPercent(1) != 40 || !receiver.IsImpaired(1) || !receiver.HasImpairedPeer(); {
+		!receiver.IsCatchingUp(1) || receiver.GetStealPercent(1) != 40 || !receiver.IsImpaired(1) || receiver.GetRequestedBytes() != 5000; {
 		if time.Now().After(deadline) {
 			t.Fatalf("the level of node 1 is %d, expected 2", receiver.GetSpreadLevel(1))
 		}
-		sender.SendPings(Load{SpreadLevel: 2, IsCatchingUp: true, StealPercent: 40, IsImpaired: true})
+		sender.SendPings(Load{SpreadLevel: 2, IsCatchingUp: true, StealPercent: 40, IsImpaired: true, RequestedBytes: 5000})
 		sender.Flush()
 		time.Sleep(10 * time.Millisecond)
 	}

@@ -155,7 +155,9 @@ func (network *Network) readConnection(connection net.Conn, from uint64) error {
 		case frameSteal:
 			network.recordSteal(from, frame.stealPercent)
 		case frameImpaired:
-			network.recordImpairment(from)
+			network.recordImpairment(from, frame.requestedBytes)
+		case frameSubstitute:
+			network.recordSubstitute(from)
 		case frameCatchingUp:
 			network.recordCatchUp(from)
 		case frameSpreadLevel:

@@ -59,6 +59,8 @@ type Environment interface {
 	GetStealPercent(nodeID uint64) int
 	// IsNodeImpaired reports whether a node, which may be this one, would fail calls as a leader. It is a hint.
 	IsNodeImpaired(nodeID uint64) bool
+	// IsNodeSubstitute reports whether the peer nodeID has shown that it can do what an impaired leader cannot. It is a hint.
+	IsNodeSubstitute(nodeID uint64) bool
 	// IsNodeCatchingUp reports whether [Replica.IsCatchingUp] is true for any replica on the peer nodeID. It is a hint.
 	IsNodeCatchingUp(nodeID uint64) bool
 	// IsExcused reports whether the operator has declared that nodeID will never

@@ -138,6 +138,9 @@ func (replica *Replica) compareRanks(left, right *peer) int {
 // findPreferredLeader returns the best successor that ranks before this leader and would not hand over again, or nil.
 // It waits for the successor's other groups, whose replay would delay this one's commands. The groups then move together.
 func (replica *Replica) findPreferredLeader() (preferred *peer) {
+	if replica.environment.IsNodeImpaired(replica.nodeID) {
+		return replica.findSubstitute()
+	}
 	bestRank, getSteal := replica.getRank(replica.nodeID), replica.environment.GetStealPercent
 	if bestRank == 0 && getSteal(replica.nodeID) <= leaderStealMarginPercent {
 		return nil
@@ -163,6 +166,22 @@ func (replica *Replica) findPreferredLeader() (preferred *peer) {
 		}
 	}
 	return preferred
+}
+
+// findSubstitute returns the best voter that has shown that it is not impaired, however slow it is, or nil. Silence is no
+// evidence: if all nodes are impaired, a new leader would only fail the calls that this one can still answer.
+func (replica *Replica) findSubstitute() *peer {
+	voters := slices.DeleteFunc(replica.listCaughtUpMembers(raft.ProgressTypePeer), func(voter *peer) bool {
+		return !replica.environment.IsNodeSubstitute(voter.nodeID)
+	})
+	if len(voters) == 0 {
+		return nil
+	}
+	return slices.MinFunc(voters, replica.compareRanks)
+}
+
+func (replica *Replica) isImpaired(voter *peer) bool {
+	return replica.environment.IsNodeImpaired(voter.nodeID)
 }
 
 // TransferLeadership starts a transfer to the voter nodeID, which Raft abandons
@@ -253,6 +272,9 @@ func (replica *Replica) findSuccessor() *peer {
 	if len(successors) == 0 {
 		return nil
 	}
+	if unimpaired := slices.DeleteFunc(slices.Clone(successors), replica.isImpaired); len(unimpaired) > 0 {
+		successors = unimpaired
+	}
 	fastest := slices.MinFunc(successors, func(left, right *peer) int { return cmp.Compare(left.latency, right.latency) })
 	successors = slices.DeleteFunc(successors, func(voter *peer) bool {
 		return voter.latency >= fastest.latency+latencyTolerance
@@ -278,13 +300,14 @@ func (replica *Replica) hasFasterQuorum(getLatency func(voter *peer) time.Durati
 	if replica.handover.latency < slowLatency {
 		return false
 	}
-	fasterCount := 0
+	// A slow leader is better than an impaired one.
+	fasterCount, hasSuccessor := 0, replica.environment.IsNodeImpaired(replica.nodeID)
 	for _, voter := range replica.listSuccessors() {
 		if isMuchSlower(replica.handover.latency, getLatency(voter)) {
-			fasterCount++
+			fasterCount, hasSuccessor = fasterCount+1, hasSuccessor || !replica.isImpaired(voter)
 		}
 	}
-	return fasterCount > len(replica.getAppliedMembership().Voters)/2
+	return hasSuccessor && fasterCount > len(replica.getAppliedMembership().Voters)/2
 }
 
 func (replica *Replica) isCaughtUp(nodeID uint64, memberType raft.ProgressType) bool {

@@ -145,25 +145,28 @@ func TestVoterWithFarMoreStealTimeRanksLast(t *testing.T) {
 	}
 }
 
-func TestImpairedVoterRanksAfterAllOthers(t *testing.T) {
+func TestLeadershipMovesOnlyFromAnImpairedNodeToASubstitute(t *testing.T) {
 	for _, testCase := range []struct {
-		ranking, impairedIDs []uint64
-		stealPercents        map[uint64]int
-		expectedID           uint64
+		ranking, impairedIDs, substituteIDs []uint64
+		stealPercents                       map[uint64]int
+		ownLatency, voterLatency            time.Duration
+		expectedID                          uint64
 	}{
-		{[]uint64{1, 3, 2}, []uint64{1}, nil, 3},
-		{[]uint64{1, 3, 2}, []uint64{1, 3}, nil, 2},
-		{[]uint64{1, 3, 2}, []uint64{1, 2, 3}, nil, 0},
-		{[]uint64{3, 1, 2}, []uint64{3}, nil, 0},
-		{[]uint64{1, 3, 2}, []uint64{1, 3}, map[uint64]int{2: 60}, 2},
-		{[]uint64{1, 3, 2}, []uint64{2, 3}, map[uint64]int{1: 60}, 0},
+		{[]uint64{1, 3, 2}, []uint64{1}, []uint64{2, 3}, nil, 0, 0, 3},
+		{[]uint64{1, 3, 2}, []uint64{1}, []uint64{2}, nil, 0, time.Second, 2},
+		{[]uint64{1, 3, 2}, []uint64{1}, nil, nil, 0, 0, 0},
+		{[]uint64{3, 1, 2}, []uint64{1, 2, 3}, nil, nil, 0, 0, 0},
+		{[]uint64{3, 1, 2}, []uint64{3}, nil, nil, 0, 0, 0},
+		{[]uint64{1, 3, 2}, []uint64{1, 3}, []uint64{2}, map[uint64]int{2: 60}, 0, 0, 2},
+		{[]uint64{1, 3, 2}, []uint64{2, 3}, nil, map[uint64]int{1: 60}, 0, 0, 0},
+		{[]uint64{1, 3, 2}, []uint64{2, 3}, nil, nil, time.Second, 0, 0},
 	} {
 		group, runTicks := newScriptedLeader(t)
 		group.SetLeaderRankings(testCase.ranking)
-		group.impairedIDs, group.stealPercents = testCase.impairedIDs, testCase.stealPercents
-		runTicks(preferredTicks+ticksPerSecond, 0, 0, 0)
-		if successorID := group.node.BasicStatus().LeadTransferee; successorID != testCase.expectedID {
-			t.Errorf("%+v: node 1 hands over to node %d", testCase, successorID)
+		group.impairedIDs, group.substituteIDs, group.stealPercents = testCase.impairedIDs, testCase.substituteIDs, testCase.stealPercents
+		runTicks(preferredTicks+ticksPerSecond, testCase.ownLatency, testCase.voterLatency, testCase.voterLatency)
+		if successorID := group.node.BasicStatus().LeadTransferee; successorID != testCase.expectedID || group.counters.SlowHandovers > 0 {
+			t.Errorf("%+v: node 1 hands over to node %d, and has counters %+v", testCase, successorID, group.counters)
 		}
 	}
 }

@@ -31,11 +31,11 @@ type scriptedGroup struct {
 	tasks  []func()
 	sent   []*wire.Message
 	// excusedIDs are the nodes for which IsExcused is true.
-	excusedIDs    []uint64
-	catchingUpIDs []uint64
-	stealPercents map[uint64]int
-	impairedIDs   []uint64
-	spreadLevels  map[uint64]int
+	excusedIDs                 []uint64
+	catchingUpIDs              []uint64
+	stealPercents              map[uint64]int
+	impairedIDs, substituteIDs []uint64
+	spreadLevels               map[uint64]int
 	// stoppedIDs are the nodes for which IsStopped is true.
 	stoppedIDs     []uint64
 	clusterVersion uint32
@@ -50,6 +50,10 @@ func (group *scriptedGroup) Send(message *wire.Message)        { group.sent = ap
 func (group *scriptedGroup) DrawRandom() uint64                { return group.random.Uint64() }
 func (*scriptedGroup) GetRoundTrip(uint64) time.Duration       { return 0 }
 func (group *scriptedGroup) GetStealPercent(nodeID uint64) int { return group.stealPercents[nodeID] }
+
+func (group *scriptedGroup) IsNodeSubstitute(nodeID uint64) bool {
+	return slices.Contains(group.substituteIDs, nodeID)
+}
 
 func (group *scriptedGroup) IsNodeImpaired(nodeID uint64) bool {
 	return slices.Contains(group.impairedIDs, nodeID)

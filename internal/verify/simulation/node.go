@@ -301,6 +301,10 @@ func (simulated *simulatedReplica) IsNodeImpaired(nodeID uint64) bool {
 	return archiver != nil && archiver.writer.GetFailure(archiver.getClock()) != nil
 }
 
+func (simulated *simulatedReplica) IsNodeSubstitute(nodeID uint64) bool {
+	return !simulated.IsNodeImpaired(nodeID)
+}
+
 // GetStealPercent gives a slow node enough steal time to rank last.
 func (simulated *simulatedReplica) GetStealPercent(nodeID uint64) int {
 	return 50 * simulated.GetSpreadLevel(nodeID)

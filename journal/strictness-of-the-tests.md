@@ -34,8 +34,8 @@ The test fails for each seeded defect. Those marked * passed before the change.
 | `TestStatusAndReadinessComeFromTheSideWithAQuorum` | The bound of 2 s. Each case now has its exact time, from 2.5 to 5.5 s. | `status` asks the other side of a partition |
 | `test_training.py`, and the client's tests of training and evaluation | An aborted attempt or a slower round passes. Python checks that no aborted attempt is charged, and that only lateness makes a trainer drop out. | A stall of the machine causes the same |
 | Three tests of `test_processes.py`; `TestLargeValuesReachEmptyReplica` | CPU time | A fake clock counts none |
-| The outage simulation | A quarter of its seeds stay at version 4, and another leaves it late | Both versions need seeds |
-| `TestLargeModelIsReleasedAfterATakeover` | It has a quarter of the largest model, unless it gets `-parameters` | That takes minutes |
-| The upgrade runs | Hospitals of version 3 | They take one earlier release |
+| The outage simulation | A quarter of its seeds stay at version 4, and another leaves it late | Both versions need seeds. It still catches 12 of its 17 seeded defects, and the replica tests the others. |
+| `TestLargeModelIsReleasedAfterATakeover` | It has a quarter of the largest model, unless it gets `-parameters` | That takes minutes. The Adam case passed once at the limit. |
+| The upgrade runs | Hospitals of version 3 | They take one earlier release. Version 4's two runs with such hospitals passed once on this ledger. |
 | `TestClusterVersionAwaitsNoDrainedNodeThatIsDown` | One excuse may not suffice | Below version 4, nodes pass no excuse on |
 | Acceptance | Half of the reads of audit heads, before `add-groups` | They name a missing group. No fix was tried. |

@@ -215,3 +215,41 @@ func TestSmallStudiesStopMovingOnceLoadsAreNearlyEven(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedStudyMovesOnlyFromAnOverloadedAggregator(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isOverloaded, defersMoves, isAttemptOpen, isCommitted bool
+		penalty                                               uint64
+		expectedMoveCount                                     uint64
+	}{
+		"overloaded":           {isOverloaded: true, penalty: 6, expectedMoveCount: 3},
+		"loads are even":       {isOverloaded: true},
+		"only more loaded":     {penalty: 6},
+		"both are overloaded":  {isOverloaded: true, penalty: 6, defersMoves: true},
+		"attempt is undecided": {isOverloaded: true, penalty: 6, isAttemptOpen: true},
+		"release is pending":   {isOverloaded: true, penalty: 6, isCommitted: true},
+	} {
+		model := newLeaseModel(t, 1, 2, 12)
+		model.renewLeases()
+		group, holder, other := model.groups[0], model.incarnations[0], model.incarnations[1]
+		for _, study := range group.studies.SelectAll() {
+			if study.CurrentRound, study.LatestAttempt = 2, 1; testCase.isCommitted {
+				study.CommittedRound = &statev1.RoundCommit{}
+			} else if testCase.isAttemptOpen {
+				group.transactions.Set(makeSubjectKey(MakeAttemptSubject(getLatestAttemptID(study))), &statev1.TransactionRecord{})
+			}
+			group.studies.Set(study.Definition.Name, study)
+		}
+		for range 10 {
+			for _, request := range []*statev1.LeaseRenewal{
+				{Incarnation: holder, OtherLoad: testCase.penalty, IsOverloaded: testCase.isOverloaded, DefersMoves: true},
+				{Incarnation: other, DefersMoves: testCase.defersMoves, AcceptsUnstartedStudy: !testCase.defersMoves},
+			} {
+				group.renewLease(&statev1.RenewLease{Request: request})
+			}
+		}
+		if load := group.sumLoads()[other]; load != 6+testCase.expectedMoveCount {
+			t.Errorf("%s: the other aggregator has %d studies, expected %d", name, load, 6+testCase.expectedMoveCount)
+		}
+	}
+}

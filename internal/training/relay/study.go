@@ -29,6 +29,8 @@ type study struct {
 	lookups flight.Flight[*leaseHolder]
 	// shortSumMargin is for sums of under half of the model's size, as an evaluation's are, and margin for all others.
 	margin, shortSumMargin marginEstimator
+	// longSumBytes is the packed size of the latest vector that used margin, or 0.
+	longSumBytes atomic.Int64
 
 	mutex  sync.Mutex // guards the fields below
 	holder *leaseHolder

@@ -59,7 +59,7 @@ type sum struct {
 // a quarter with each sum, since a margin that is too short costs a hospital its round.
 type marginEstimator struct {
 	mutex sync.Mutex // guards the fields below
-	// downloadTime is that of the latest model, which has about a sum's size, or 0.
+	// downloadTime is that of the latest model, which has about a sum's size, or 0. For short sums, importEstimate sets it.
 	forwardTime, downloadTime time.Duration
 	// acceptedTime is how long the latest accepted sum took, unless one has failed since. checkFallback may substitute forwardTime.
 	acceptedTime time.Duration
@@ -77,6 +77,16 @@ func (estimator *marginEstimator) recordDownload(downloadTime time.Duration) {
 	if estimator.downloadTime = downloadTime; downloadTime < minDownloadSample {
 		estimator.downloadTime = 0
 	}
+}
+
+// importEstimate applies what source has measured on the same link, to sums of sizeRatio times its size. The expected time
+// takes the role of a download's, so an accepted sum overrides it.
+func (estimator *marginEstimator) importEstimate(source *marginEstimator, sizeRatio float64) {
+	estimator.recordDownload(time.Duration(sizeRatio * float64(source.getForwardTime())))
+	maxForwardTime := time.Duration(sizeRatio * float64(source.getMaxForwardTime()))
+	estimator.mutex.Lock()
+	defer estimator.mutex.Unlock()
+	estimator.forwardTime = max(estimator.forwardTime, maxForwardTime)
 }
 
 // recordResult notes a sum that took duration, and had timeLeft at its start.
@@ -160,12 +170,15 @@ func (estimator *marginEstimator) computeMargin(uploadWindow time.Duration) time
 }
 
 // scheduleFlush runs at the first vector, when the model's download has ended. It requires mutex.
-func (attempt *attempt) scheduleFlush(wholeBytes int) {
-	study := attempt.study
+func (attempt *attempt) scheduleFlush(vector secagg.Vector) {
+	study, modelBytes := attempt.study, attempt.model.getSizeBytes()
 	study.margin.checkFallback(attempt.announcement.GetLastCommit())
 	study.shortSumMargin.checkFallback(attempt.announcement.GetLastCommit())
-	if int64(wholeBytes) < attempt.model.getSizeBytes()/2 {
+	if int64(vector.Length)*roundwire.WordSize < modelBytes/2 {
 		attempt.margin = &study.shortSumMargin
+		attempt.margin.importEstimate(&study.margin, float64(len(vector.Bytes))/float64(cmp.Or(study.longSumBytes.Load(), modelBytes)))
+	} else {
+		study.longSumBytes.Store(int64(len(vector.Bytes)))
 	}
 	attempt.forwardTime = attempt.margin.getForwardTime()
 	if attempt.forwardTime == 0 || attempt.margin.getMinForwardTime() >= time.Until(attempt.uploadDeadline) {
@@ -240,7 +253,7 @@ func (attempt *attempt) addVector(member *member, sealedShares []byte, vector se
 				return nil, err
 			}
 			if attempt.flushTimer == nil {
-				attempt.scheduleFlush(wholeBytes)
+				attempt.scheduleFlush(vector)
 			}
 			vector.Bytes = kernel.AppendVector(nil, vector.Bytes)
 			open = &sum{id: rand.Uint64(), openTime: now, vector: vector, wholeBytes: wholeBytes, done: make(chan struct{})}

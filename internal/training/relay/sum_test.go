@@ -324,3 +324,52 @@ func TestEvaluationLeavesTheForwardTimeOfTrainingRounds(t *testing.T) {
 		}
 	})
 }
+
+// One of two clients never uploads in the last round, which is an evaluation. The other's sum must precede its fallback.
+func TestEvaluationWithADropoutPlansWithTheLinkRate(t *testing.T) {
+	const uploadWindow, modelWordCount, evaluationWordCount = 18 * time.Second, 8000, 2700
+	const slowByteTime, fastByteTime = 250 * time.Microsecond, time.Microsecond
+	type round struct {
+		wordCount int
+		byteTime  time.Duration
+	}
+	slowTraining, slowEvaluation := round{modelWordCount, slowByteTime}, round{evaluationWordCount, slowByteTime}
+	for name, testCase := range map[string]struct {
+		earlierRounds          []round
+		trainingBitWidth       int
+		downloadTime, timeLeft time.Duration
+	}{
+		"first evaluation":        {[]round{slowTraining}, secagg.WholeBitWidth, 0, uploadWindow},
+		"late vector":             {[]round{slowTraining}, secagg.WholeBitWidth, 0, 4 * time.Second},
+		"16-bit training vectors": {[]round{slowTraining}, 16, 0, 4 * time.Second},
+		"restarted relay":         {nil, secagg.WholeBitWidth, 8 * time.Second, uploadWindow},
+		"link has become slower":  {[]round{{evaluationWordCount, fastByteTime}, slowTraining}, secagg.WholeBitWidth, 0, uploadWindow},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			study := &study{relay: &relay{lifetime: t.Context(), sumMemory: semaphore.NewWeighted(1 << 20)}}
+			study.margin.recordDownload(testCase.downloadTime)
+			model := &cachedModel{version: &pomonav1.ModelVersion{SizeBytes: modelWordCount * roundwire.WordSize}}
+			runRound := func(next round, clientCount int, timeLeft time.Duration) (fallbackTime time.Time) {
+				vector := secagg.PackVector(make([]uint32, next.wordCount), secagg.WholeBitWidth)
+				if next.wordCount == modelWordCount {
+					vector = secagg.PackVector(make([]uint32, next.wordCount), testCase.trainingBitWidth)
+				}
+				study.relay.vectors = &http.Client{Transport: acceptingTransport(time.Duration(len(vector.Bytes)) * next.byteTime)}
+				current := newAttempt(study, &leaseHolder{address: "aggregator.invalid:1"}, &pomonav1.AttemptAnnouncement{}, model)
+				current.admitClients(clientCount, uploadWindow)
+				time.Sleep(uploadWindow - timeLeft)
+				sender := &member{}
+				receipt := testutil.Must(current.addVector(sender, nil, vector)).GetReceipt()
+				fallbackTime = time.Now().Add(receipt.GetFallbackTimeLeft().AsDuration())
+				<-sender.sum.done
+				return fallbackTime
+			}
+			for _, earlierRound := range testCase.earlierRounds {
+				runRound(earlierRound, 1, uploadWindow)
+			}
+			if delay := time.Since(runRound(slowEvaluation, 2, testCase.timeLeft)); delay > 0 {
+				t.Errorf("%s: the sum arrives %v after the client's fallback, expected before it", name, delay)
+			}
+		})
+	}
+}

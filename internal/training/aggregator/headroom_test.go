@@ -59,3 +59,58 @@ func TestNoStudyMovesIfAllOrNoAggregatorsHaveHeadroom(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadCountsLateStudiesTwiceAndDefersMoves(t *testing.T) {
+	const studyCount, studyLoad = 8, 1000
+	var detector overloadDetector
+	detector.studyCount.Store(studyCount)
+	set := newLeaseSet()
+	set.recordRenewal(0, studyCount*studyLoad, false)
+	checkIntervals := func(lateCount int64, intervalCount int, expectedPenalty uint64, expectsDeferral bool) {
+		t.Helper()
+		detector.lateStudyCount.Store(lateCount)
+		for range intervalCount {
+			set.recordOverload(detector.getPenaltyFactor())
+		}
+		if penalty, defersMoves := set.describeOthers(0); penalty != expectedPenalty || defersMoves != expectsDeferral {
+			t.Errorf("penalty is %d and defersMoves is %t, expected %d and %t", penalty, defersMoves, expectedPenalty, expectsDeferral)
+		}
+	}
+	checkIntervals(minLateStudyCount-1, 100, 0, false)
+	checkIntervals(4, 1, 4*studyLoad, true)
+	checkIntervals(4, 100, 4*studyLoad, true)
+	checkIntervals(0, overloadDeferralCount-1, 4*studyLoad, true)
+	checkIntervals(0, 1, 4*studyLoad, false)
+}
+
+func TestPenaltyGrowsOnlyWhileNoStudyIsCharged(t *testing.T) {
+	for hasCharges, expectedFactors := range map[bool][]float64{
+		false: {0, 0.75, 1.75, 2.75, maxPenaltyFactor},
+		true:  {0, 0.75, 0.75, 0.75, 0.75},
+	} {
+		var detector overloadDetector
+		var factors []float64
+		backoffs := []*slotBackoff{detector.addStudy(), detector.addStudy(), detector.addStudy(), detector.addStudy()}
+		for slot := uint64(1); len(factors) < len(expectedFactors); slot++ {
+			for _, backoff := range backoffs {
+				backoff.shouldSkipSlot(slot, 1)
+			}
+			for _, backoff := range backoffs[1:] {
+				backoff.recordAbort(slot)
+			}
+			if hasCharges {
+				backoffs[0].clearAborts()
+			}
+			factors = append(factors, detector.getPenaltyFactor())
+		}
+		if !slices.Equal(factors, expectedFactors) {
+			t.Errorf("factors by slot are %v if hasCharges is %t, expected %v", factors, hasCharges, expectedFactors)
+		}
+		for index, backoff := range backoffs[1:] {
+			backoff.removeStudy()
+			if factor, expectsPenalty := detector.getPenaltyFactor(), !hasCharges && index < 2; (factor > 0) != expectsPenalty {
+				t.Errorf("factor is %v after %d late studies have left, expected a positive one to be %t", factor, index+1, expectsPenalty)
+			}
+		}
+	}
+}

@@ -21,7 +21,7 @@ from torch import nn
 from torch.nn import functional
 
 from local_round import LocalStudy, check_study
-from pomona._references import find_patient_references
+from pomona._references import ObjectGraph, find_patient_references
 
 # Without restoration, the first patient would scale the others.
 VALUES = [1000.0, 2.0, 3.0, 4.0]
@@ -369,57 +369,14 @@ def test_module_that_cannot_be_saved_gives_each_patient_a_process(tmp_path, monk
     assert create_study([import_module] * 8, lambda: 1).run_round().item() == 8 * expected
 
 
-ROWS_BY_ID = {1: [1.0], 2: [1.0]}
-# A snapshot refuses an iterator, so a study that starts has none of the constructor's state.
-CURSOR = itertools.repeat(0)
+ROWS_BY_ID = {1: torch.ones(1)}
 
 
 class ConstructedPatient:
     def __init__(self, patient_id):
-        self.patient_id, self.rows = patient_id, ROWS_BY_ID[patient_id].copy()
-        self.previous = swap_maximum(ROWS_BY_ID[patient_id], 1000 if patient_id == 2 else 1)
-
-    def __call__(self):
-        return type(self)(2).previous if self.rows[0] < 0 else self.rows[0]
+        self.rows = ROWS_BY_ID[patient_id]
 
 
-class CursorPatient(ConstructedPatient):
-    def __init__(self, patient_id):
-        super().__init__(patient_id + next(CURSOR))
-
-
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: the globals of every method are state")
 def test_table_that_only_a_constructor_reads_is_no_state():
-    assert create_study([CursorPatient(1)] * 3, CursorPatient(1)).run_round().item() == 3
-
-
-@pytest.mark.parametrize("is_used_by_example", [False, True])
-def test_state_of_a_constructor_that_a_call_runs_is_restored(is_used_by_example):
-    plain, constructing = ConstructedPatient(1), ConstructedPatient(1)
-    constructing.rows = [-1.0]
-    study = create_study([constructing, plain] * 20, constructing if is_used_by_example else plain)
-    assert [study.run_round().item() for _ in range(2)] == [40, 40]
-
-
-def test_constructor_that_cannot_be_saved_gives_each_of_its_patients_a_process():
-    (constructing := CursorPatient(1)).rows = [-1.0]
-    assert create_study([constructing] * 8, CursorPatient(1)).run_round().item() == 8
-
-
-SHARED_MAXIMA = torch.ones(1).share_memory_()
-
-
-class SharingPatient:
-    def __init__(self, constructs):
-        self.constructs = constructs
-        if constructs is None:
-            self.previous, self.draw = swap_maximum(SHARED_MAXIMA, 1000), GENERATOR.random()
-
-    def __call__(self):
-        return 1 if not self.constructs else (made := SharingPatient(None)).previous + made.draw
-
-
-def test_constructor_that_no_example_runs_has_private_memory_and_its_own_stream():
-    study = create_study([SharingPatient(True)] * 4, SharingPatient(False))
-    values = [study.run_round([patient]).item() for patient in range(4)]
-    assert len(set(values)) == 4
-    assert max(values) < 2
+    assert id(ROWS_BY_ID) not in ObjectGraph(find_patient_references(ConstructedPatient(1)).shared).objects

@@ -20,7 +20,7 @@ from pomona._isolation import PatientFunction, PatientRunner
 from pomona._metrics import collect_metrics
 from pomona._patients import Indexes, Layout, PatientList, PatientTable, Strides, apply_strides, find_layout
 from pomona._planning import BatchPlan, BatchPlanner, BatchSizes, count_values
-from pomona._processes import Channel, WorkerPool, call_in_fork, fork_lock
+from pomona._processes import Channel, WorkerPool, fork_lock
 from pomona._scheduler import Assignment, Report, RoundScheduler
 from pomona._unsharing import unshare_memory
 from pomona._weights import split_tensors
@@ -181,7 +181,6 @@ def _prepare_worker(
     declared = [example for cohort in trainer.cohorts.values() for example in cohort.declared_examples]
     runner = PatientRunner(trainer.model, trainer.compute_loss, compute_metrics, trainer.records, declared)
     unshare_memory(runner.find_objects().objects.values())
-    _guard_unused_constructors(runner, trainer.cohorts)
     own_weights = {name: parameter.detach().clone() for name, parameter in runner.parameters.items()}
     weights, summaries, planned = _preflight.generate_weights(runner.parameters), {}, {}
     loss_plans: list[tuple[tuple[Layout, tuple[Strides, ...]], BatchPlan]] = []
@@ -201,29 +200,6 @@ def _prepare_worker(
         )
     shared_weights = {name: torch.from_numpy(values) for name, values in round_weights.items()}
     return summaries, Worker(runner, planned, shared_weights, clip_norm, task).serve_tasks
-
-
-def _guard_unused_constructors(runner: PatientRunner, cohorts: dict[bool, Cohort]) -> None:
-    """A constructor that the examples' calls use brings its state into every patient's snapshot."""
-
-    def find_used_guards() -> list[bool]:
-        for is_evaluation, cohort in cohorts.items():
-            runner.set_weights(_preflight.generate_weights(runner.parameters), is_evaluation)
-            for example in cohort.declared_examples:
-                runner.compute_gradient(example)
-                if is_evaluation:
-                    runner.compute_metrics(example)
-        return [guard.is_used for guard in runner.guards]
-
-    runner.guard_constructors()
-    try:
-        are_used = call_in_fork(find_used_guards) if runner.guards else []
-    except ChildProcessError:  # The checks report the cause.
-        are_used = [True] * len(runner.guards)
-    for guard, is_used in zip(list(runner.guards), are_used, strict=True):
-        if is_used:
-            guard.restore_constructor()
-            runner.guards.remove(guard)
 
 
 def _plan_cohort(

@@ -19,7 +19,6 @@ from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.nn.utils import parametrize
 from torch.overrides import TorchFunctionMode, redispatch_function
 
-from pomona._constructors import ConstructorGuard, install_guards
 from pomona._patients import copy_patient, find_strides
 from pomona._randomness import seed_generators
 from pomona._references import GENERATOR_TYPES, ObjectGraph, find_patient_references
@@ -144,7 +143,6 @@ class PatientRunner:
         self.model, self.parameters = unwrap_module(model), split_tensors(model)[0]
         self._compute_loss, self._compute_metrics, self._records = compute_loss, compute_metrics, records
         self._example_roots = find_patient_references(list(examples)).shared
-        self.guards: list[ConstructorGuard] = []
         self._initial_state: StateSnapshot | None = None
         # By is_training.
         self.modes: dict[bool, ModeState] = {}
@@ -156,13 +154,6 @@ class PatientRunner:
         """Return every object whose state is restored after a call for a patient who references `patient_roots`."""
         roots = self.model, self._compute_loss, self._compute_metrics, *self._example_roots, *patient_roots
         return ObjectGraph(roots, self._records)
-
-    def guard_constructors(self) -> None:
-        """Leave the constructors of the examples' classes out of the state. This precedes `set_weights`."""
-        # Their generators must still be seeded for each call.
-        generators = self.find_objects().select_instances(GENERATOR_TYPES)
-        self.guards = install_guards(self._example_roots)
-        self._example_roots += generators if self.guards else ()
 
     def set_weights(self, weights: Tensors, is_evaluation: bool) -> None:
         """Prepare for `compute_gradient` and, if `is_evaluation`, for `compute_metrics`."""

@@ -128,8 +128,6 @@ class Worker(NamedTuple):
         A call that raises is that patient's failure. Ending the round would reveal such a record without noise.
         """
         module_count = len(sys.modules)
-        for guard in self.runner.guards:
-            guard.is_used = False
         patient = self.cohorts[task.is_evaluation][0].get_patient(int(task.patient_indexes[0]))
         seed, norm = derive_seed(task.key, int(task.stream_ids[0])), math.nan
         result, cause = _call_function(self.runner.compute_gradient, patient, seed)
@@ -150,8 +148,7 @@ class Worker(NamedTuple):
 
     def _has_changed(self, module_count: int) -> bool:
         """Return whether only a new process would have the state that the latest call started from."""
-        has_used_guard = any(guard.is_used for guard in self.runner.guards)
-        return has_used_guard or self.runner.has_lost_cache or _has_new_module(module_count)
+        return self.runner.has_lost_cache or _has_new_module(module_count)
 
 
 def _has_new_module(module_count: int) -> bool:

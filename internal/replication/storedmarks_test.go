@@ -54,11 +54,22 @@ func TestMarksAreReadFromTheLogAndTheCheckpointOfADisk(t *testing.T) {
 	if index, err := readIndex(cluster.copyDisk(1), func(string) bool { return false }); index != lastIndex || err != nil {
 		t.Errorf("index is %d with error %v, expected %d", index, err, lastIndex)
 	}
-	if index, err := readIndex(cluster.copyDisk(1), func(name string) bool { return strings.HasPrefix(name, "MANIFEST") }); index != lastIndex || err == nil {
-		t.Errorf("without the checkpoints, index is %d with error %v, expected %d and an error", index, err, lastIndex)
-	}
+	// A checkpoint that is still due may take the last mark out of the log.
+	markIndexes := []uint64{checkpointIndex, lastIndex}
+	cluster.waitUntil("the log has the last mark", func() bool {
+		index, err := readIndex(cluster.copyDisk(1), func(name string) bool { return strings.HasPrefix(name, "MANIFEST") })
+		if index != lastIndex && index != 0 || err == nil {
+			t.Fatalf("without the checkpoints, index is %d with error %v, expected %d or 0, and an error", index, err, lastIndex)
+		}
+		if index == 0 {
+			cluster.writeKeys(0, 1)
+			lastIndex = cluster.commitMark(cluster.getHost(1))
+			markIndexes = append(markIndexes, lastIndex)
+		}
+		return index > 0
+	})
 	cluster.waitUntil("a checkpoint has a mark", func() bool {
 		index, err := readIndex(cluster.copyDisk(1), isLogSegment)
-		return err != nil && slices.Contains([]uint64{checkpointIndex, lastIndex}, index)
+		return err != nil && slices.Contains(markIndexes, index)
 	})
 }

@@ -86,7 +86,8 @@ func (attempt *Attempt) IsSampleVisible() bool {
 // An evaluation gets no short default, because a hospital that drops out of it is missing from the study's results.
 func (attempt *Attempt) selectTrainingTime() time.Duration {
 	_, longest := attempt.feed.computeTrainingWindow()
-	firstTime := max(firstTrainingTime, attempt.summationTime)
+	// The other half of the window is for the upload of a long vector.
+	firstTime := max(firstTrainingTime, min(attempt.summationTime, longest/2))
 	switch lateCount := attempt.trainer.lateCount.Load(); {
 	case attempt.timing.TrainingTime > 0:
 		return min(attempt.timing.TrainingTime, longest)

@@ -208,7 +208,7 @@ func TestOnlyTheDefaultTrainingTimeGrowsAfterLateness(t *testing.T) {
 func TestStatisticsGetTheTimeThatTheirSumMayNeed(t *testing.T) {
 	attempt := newTimedAttempt(t, 1, 0)
 	_, longest := attempt.feed.computeTrainingWindow()
-	for summationTime, expectedTime := range map[time.Duration]time.Duration{time.Second: firstTrainingTime, time.Minute: time.Minute, 2 * longest: longest} {
+	for summationTime, expectedTime := range map[time.Duration]time.Duration{time.Second: firstTrainingTime, time.Minute: time.Minute, 2 * longest: longest / 2} {
 		if attempt.summationTime = summationTime; attempt.selectTrainingTime() != expectedTime {
 			t.Errorf("with a summationTime of %v the training time is %v, expected %v", summationTime, attempt.selectTrainingTime(), expectedTime)
 		}

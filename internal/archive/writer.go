@@ -88,7 +88,7 @@ type Write struct {
 
 // AllowTransfer gives the write time for a segment of this size, and returns that time.
 func (write *Write) AllowTransfer(sizeBytes int) time.Duration {
-	write.transferDuration = time.Duration(sizeBytes) * time.Second / minBytesPerSecond
+	write.transferDuration = computeTransferDuration(sizeBytes)
 	return write.transferDuration
 }
 
@@ -285,4 +285,13 @@ func (location *LocationState) FinishBackfill(isComplete bool) {
 // HasTarget reports whether location is among the write's targets.
 func (write *Write) HasTarget(location *LocationState) bool {
 	return slices.Contains(write.Targets, location)
+}
+
+func computeTransferDuration(sizeBytes int) time.Duration {
+	return time.Duration(sizeBytes) * time.Second / minBytesPerSecond
+}
+
+// ComputeProbeTimeout returns the time within which a write of sizeBytes shows that a location is clearly not stalled.
+func ComputeProbeTimeout(sizeBytes int) time.Duration {
+	return stallTimeout/2 + computeTransferDuration(sizeBytes)
 }

@@ -226,3 +226,14 @@ func TestComparisonNeedsALocationThatOutlivedTheFailedOne(t *testing.T) {
 	f.startWrite(0, f.first, f.second)
 	checkComparison(true)
 }
+
+func TestWriteThatPassesAsAProbeDoesNotStall(t *testing.T) {
+	for _, sizeBytes := range []int{1, 4 << 20} {
+		f := newWriterFixture(t)
+		f.startWrite(0).AllowTransfer(sizeBytes)
+		timeout := ComputeProbeTimeout(sizeBytes)
+		if failure := f.GetFailure(f.now.Add(timeout + time.Second)); failure != nil || f.GetFailure(f.now.Add(timeout+stallTimeout)) == nil {
+			t.Errorf("a write of %d bytes has the failure %v a second after %v, expected one only later", sizeBytes, failure, timeout)
+		}
+	}
+}

@@ -30,8 +30,9 @@ func (archiver *Archiver) probeForPeers(ctx context.Context) {
 }
 
 // probeLocations reports whether any working location stores sizeBytes. The first one that does ends the others' probes.
+// A write that is as slow as the peer's does not count, or the leaders would circle while the archive is slow for every node.
 func (archiver *Archiver) probeLocations(ctx context.Context, sizeBytes int) bool {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, archive.ComputeProbeTimeout(sizeBytes))
 	defer cancel()
 	var isWritten atomic.Bool
 	var probes sync.WaitGroup

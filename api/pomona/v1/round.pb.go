@@ -95,10 +95,7 @@ type RenewLeaseRequest struct {
 	// A study has lacked clients at the caller, and no client has called it
 	// since. It gets a study without an aggregator only if no other can. Needs
 	// cluster version 4.
-	AwaitsClient bool `protobuf:"varint,10,opt,name=awaits_client,json=awaitsClient,proto3" json:"awaits_client,omitempty"`
-	// Many of the caller's studies keep losing their clients. They may then move
-	// for balance after a failed attempt too. Ignored below cluster version 5.
-	IsOverloaded  bool `protobuf:"varint,11,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	AwaitsClient  bool `protobuf:"varint,10,opt,name=awaits_client,json=awaitsClient,proto3" json:"awaits_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,13 +189,6 @@ func (x *RenewLeaseRequest) GetStoppedIncarnations() []uint64 {
 func (x *RenewLeaseRequest) GetAwaitsClient() bool {
 	if x != nil {
 		return x.AwaitsClient
-	}
-	return false
-}
-
-func (x *RenewLeaseRequest) GetIsOverloaded() bool {
-	if x != nil {
-		return x.IsOverloaded
 	}
 	return false
 }
@@ -1574,7 +1564,7 @@ var File_pomona_v1_round_proto protoreflect.FileDescriptor
 
 const file_pomona_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x17pomona/v1/staging.proto\x1a\x15pomona/v1/study.proto\"\x8e\x03\n" +
+	"\x15pomona/v1/round.proto\x12\tpomona.v1\x1a\x16pomona/v1/budget.proto\x1a\x17pomona/v1/outcome.proto\x1a\x17pomona/v1/staging.proto\x1a\x15pomona/v1/study.proto\"\xe9\x02\n" +
 	"\x11RenewLeaseRequest\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1586,8 +1576,7 @@ const file_pomona_v1_round_proto_rawDesc = "" +
 	"\x0fstalled_studies\x18\b \x03(\tR\x0estalledStudies\x121\n" +
 	"\x14stopped_incarnations\x18\t \x03(\x06R\x13stoppedIncarnations\x12#\n" +
 	"\rawaits_client\x18\n" +
-	" \x01(\bR\fawaitsClient\x12#\n" +
-	"\ris_overloaded\x18\v \x01(\bR\fisOverloadedJ\x04\b\a\x10\b\"\xc5\x01\n" +
+	" \x01(\bR\fawaitsClientJ\x04\b\a\x10\b\"\xc5\x01\n" +
 	"\x12RenewLeaseResponse\x12*\n" +
 	"\astudies\x18\x01 \x03(\v2\x10.pomona.v1.StudyR\astudies\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x1a\n" +

@@ -90,7 +90,6 @@ func (service *Service) RenewLease(ctx context.Context, request *pomonav1.RenewL
 		renewal.Request.StoppedIncarnations, renewal.Request.AwaitsClient = request.StoppedIncarnations, request.AwaitsClient
 	}
 	renewal.HasFifthVersion = service.sharesFifthVersion(ctx)
-	renewal.Request.IsOverloaded = renewal.HasFifthVersion && request.IsOverloaded
 	result, err := service.router.ProposeDecision(ctx, sharding.MakeDecisionGroupID(request.DecisionGroup),
 		&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_RenewLease{RenewLease: renewal}})
 	return &pomonav1.RenewLeaseResponse{

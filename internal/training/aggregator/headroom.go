@@ -19,9 +19,6 @@ const (
 	minExcess = -0.03
 	// maxPenaltyFactor times the load ends the penalty's growth, for when no other aggregator has headroom either.
 	maxPenaltyFactor = 3
-	// overloadDeferralCount is the number of intervals after an overload in which no study moves here for balance. It spans
-	// the times in which skipped slots hide the overload, so no study moves among aggregators that are all overloaded.
-	overloadDeferralCount = int(2 * time.Minute / headroomInterval)
 )
 
 // computeLoadPenalty returns the penalty after an interval with the given utilization, which is from 0 to 1.
@@ -43,6 +40,5 @@ func (aggregator *aggregator) trackHeadroom(ctx context.Context, set *leaseSet) 
 			utilization = 1
 		}
 		set.recordUtilization(utilization)
-		set.recordOverload(aggregator.overload.getPenaltyFactor())
 	}
 }

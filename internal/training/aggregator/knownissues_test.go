@@ -27,3 +27,12 @@ func TestAggregatorWithoutClientsGivesItsStudyUpWithinALease(t *testing.T) {
 	delay := findStallDelay(t, func(*testing.T, *studyRunner) {})
 	testutil.ExpectFailure(t, delay > 2*leaseDuration, "the study is reported after %v", delay)
 }
+
+func TestOverloadedAggregatorGivesAFailingStudyUpSoon(t *testing.T) {
+	delay := findStallDelay(t, func(_ *testing.T, runner *studyRunner) {
+		runner.aggregator.overload.lateStudyCount.Store(minLateStudyCount + 1)
+		runner.aggregator.stalls.recordClientCall(runner.name, time.Now())
+		runner.aggregator.stalls.recordClientFailure(runner.name, time.Now())
+	})
+	testutil.ExpectFailure(t, delay > time.Minute, "the study is reported after %v", delay)
+}

@@ -147,10 +147,9 @@ func (lease *lease) sendRenewal(ctx context.Context, mode pomonav1.LeaseMode) (*
 		Address:        lease.aggregator.address,
 		Mode:           mode,
 		OtherLoad:      otherLoad,
-		DefersMoves:    defersMoves || lease.aggregator.overload.isFailing.Load() || lease.aggregator.stalls.hasRecentStall(time.Now()),
+		DefersMoves:    defersMoves || lease.aggregator.stalls.hasRecentStall(time.Now()),
 		StalledStudies: lease.stalledStudies,
 		AwaitsClient:   lease.aggregator.stalls.awaitsClient(),
-		IsOverloaded:   lease.aggregator.overload.getPenaltyFactor() > 0,
 
 		StoppedIncarnations: stoppedIncarnations,
 	})

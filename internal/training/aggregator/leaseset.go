@@ -20,8 +20,6 @@ type leaseSet struct {
 	totalLoad    uint64
 	// loadPenalty is reported as load that no study causes. See headroom.go.
 	loadPenalty float64
-	// deferralCount is what remains of overloadDeferralCount.
-	deferralCount int
 	// movingGroup is the one group that may move running studies here. If all could at once, each
 	// would fill the same gap.
 	movingGroup uint32
@@ -65,23 +63,13 @@ func (set *leaseSet) grantOfferTurn() {
 func (set *leaseSet) describeOthers(group uint32) (otherLoad uint64, defersMoves bool) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	return set.totalLoad - set.loadsByGroup[group] + uint64(set.loadPenalty), set.movingGroup != group || set.deferralCount > 0
+	return set.totalLoad - set.loadsByGroup[group] + uint64(set.loadPenalty), set.movingGroup != group
 }
 
 func (set *leaseSet) recordUtilization(utilization float64) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	set.loadPenalty = computeLoadPenalty(set.loadPenalty, float64(set.totalLoad), utilization)
-}
-
-// recordOverload takes each interval's result of getPenaltyFactor. The penalty for utilization would take minutes to reach that.
-func (set *leaseSet) recordOverload(penaltyFactor float64) {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	set.loadPenalty = max(set.loadPenalty, penaltyFactor*float64(set.totalLoad))
-	if set.deferralCount = max(set.deferralCount-1, 0); penaltyFactor > 0 {
-		set.deferralCount = overloadDeferralCount
-	}
 }
 
 func (set *leaseSet) recordRenewal(group uint32, load uint64, isDeclined bool) {

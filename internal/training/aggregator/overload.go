@@ -17,28 +17,10 @@ const (
 )
 
 // overloadDetector counts an aggregator's studies. It is safe for concurrent use.
-type overloadDetector struct {
-	studyCount, lateStudyCount atomic.Int64
-	// lostSlotCount starts at lateStudyCount with an overload, and then counts all studies' slots. It returns to 0 at any
-	// charge, and once no study is late.
-	lostSlotCount atomic.Int64
-	// isFailing is set from an abort for dropouts until any charge, or until that study leaves. No study moves here for balance
-	// meanwhile, because one aggregator can detect an overload of all several slots before another.
-	isFailing atomic.Bool
-}
+type overloadDetector struct{ studyCount, lateStudyCount atomic.Int64 }
 
 func (detector *overloadDetector) isOverloaded() bool {
 	return detector.lateStudyCount.Load() >= max(minLateStudyCount, detector.studyCount.Load()/lateStudyDivisor)
-}
-
-// getPenaltyFactor returns the minimum load penalty as a multiple of the load, which is 0 without an overload. It is the
-// fraction of the studies that are late, and grows by 1 in each period without any charge, even if fewer are late by then.
-func (detector *overloadDetector) getPenaltyFactor() float64 {
-	count := detector.lostSlotCount.Load()
-	if detector.isOverloaded() {
-		count = max(count, detector.lateStudyCount.Load())
-	}
-	return min(float64(count)/float64(max(detector.studyCount.Load(), 1)), maxPenaltyFactor)
 }
 
 // slotBackoff decides which slots one study skips. Only the study's goroutine may use it.
@@ -64,10 +46,7 @@ func (detector *overloadDetector) addStudy() *slotBackoff {
 }
 
 func (backoff *slotBackoff) removeStudy() {
-	if backoff.abortedSlot != 0 {
-		backoff.detector.isFailing.Store(false)
-	}
-	backoff.clearLateness()
+	backoff.clearAborts()
 	backoff.detector.studyCount.Add(-1)
 }
 
@@ -77,10 +56,6 @@ func (backoff *slotBackoff) shouldSkipSlot(slot uint64, draw float64) bool {
 	if slot != backoff.decidedSlot {
 		backoff.decidedSlot, backoff.isSkipped = slot, draw < backoff.skipProbability
 		backoff.skipProbability = max(0, backoff.skipProbability-recoveryStep)
-		if count := backoff.detector.lostSlotCount.Load(); count > 0 {
-			// A concurrent reset must not be undone.
-			backoff.detector.lostSlotCount.CompareAndSwap(count, count+1)
-		}
 	}
 	return backoff.isSkipped
 }
@@ -95,23 +70,15 @@ func (backoff *slotBackoff) recordAbort(slot uint64) {
 		backoff.detector.lateStudyCount.Add(1)
 	}
 	backoff.abortedSlot = slot
-	backoff.detector.isFailing.Store(true)
 	if backoff.detector.isOverloaded() {
 		backoff.skipProbability = 1 - backoffFactor*(1-backoff.skipProbability)
-		backoff.detector.lostSlotCount.CompareAndSwap(0, backoff.detector.lateStudyCount.Load())
 	}
 }
 
 // clearAborts follows a charge.
 func (backoff *slotBackoff) clearAborts() {
-	backoff.detector.lostSlotCount.Store(0)
-	backoff.detector.isFailing.Store(false)
-	backoff.clearLateness()
-}
-
-func (backoff *slotBackoff) clearLateness() {
-	if backoff.isLate && backoff.detector.lateStudyCount.Add(-1) == 0 {
-		backoff.detector.lostSlotCount.Store(0)
+	if backoff.isLate {
+		backoff.detector.lateStudyCount.Add(-1)
 	}
 	backoff.abortedSlot, backoff.isLate = 0, false
 }

@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
-	"github.com/pomona-consortium/pomona/api/pomona/v1/pomonav1connect"
 )
 
 // The simulated schedule has the default proportions, and one study's slot starts at each tick.
@@ -131,7 +129,7 @@ func TestOnlyWidespreadRepeatedAbortsSkipSlots(t *testing.T) {
 }
 
 func TestRetryIsNeverSkipped(t *testing.T) {
-	backoff := slotBackoff{detector: &overloadDetector{}, skipProbability: 0.5}
+	backoff := slotBackoff{skipProbability: 0.5}
 	if backoff.shouldSkipSlot(0, 0) || backoff.shouldSkipSlot(7, 0.9) || backoff.shouldSkipSlot(7, 0) || !backoff.shouldSkipSlot(8, 0) {
 		t.Errorf("backoff is %+v, expected only slot 8 to be skipped", backoff)
 	}
@@ -170,62 +168,5 @@ func TestOverloadedStudySkipsASlotAndResumes(t *testing.T) {
 	study.waitForRelease(joined)
 	if text := fmt.Sprint(study.listAttempts()); !strings.Contains(text, "shed the round; the bottleneck is network") {
 		t.Errorf("attempts are %s, expected one that records the skipped slot", text)
-	}
-}
-
-// No client joins the study's attempts, so it has no release at which it could move.
-func TestStudyLeavesAnOverloadedAggregatorThatReleasesNothing(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	var overloaded, idle *aggregator
-	cluster.startAggregator(t, "overloaded", func(started *aggregator) {
-		overloaded = started
-		started.overload.lateStudyCount.Store(minLateStudyCount + 1)
-	})
-	study := cluster.createStudy(t, "failing", threeHospitals, smallParameterCount, func(spec *pomonav1.StudySpec) {
-		spec.JoinTimeout = durationpb.New(500 * time.Millisecond)
-	})
-	study.waitForOutcome(study.waitForAttempt(nil).GetAttempt(), pomonav1.OutcomeState_OUTCOME_STATE_ABORTED)
-	cluster.startAggregator(t, "idle", func(started *aggregator) { idle = started })
-	pollUntil(t, func(context.Context) error {
-		// The stall detector must not be what moves the study.
-		overloaded.stalls.recordRelease("failing")
-		if _, hasStudy := idle.runnersByStudy.Load("failing"); !hasStudy {
-			return errors.New("the idle aggregator has no runner for the study")
-		}
-		return nil
-	})
-}
-
-// renewalRecorder keeps the latest request of RenewLease.
-type renewalRecorder struct {
-	pomonav1connect.LedgerServiceClient
-	request *pomonav1.RenewLeaseRequest
-}
-
-func (recorder *renewalRecorder) RenewLease(_ context.Context, request *pomonav1.RenewLeaseRequest) (*pomonav1.RenewLeaseResponse, error) {
-	recorder.request = request
-	return &pomonav1.RenewLeaseResponse{}, nil
-}
-
-func TestAbortForDropoutsDefersMovesUntilAChargeOrTheStudyLeaves(t *testing.T) {
-	recorder := &renewalRecorder{}
-	process := &aggregator{ledger: recorder, peers: newPeerWatcher(nil)}
-	healthy, failing := process.overload.addStudy(), process.overload.addStudy()
-	for index, step := range []struct {
-		run             func()
-		expectsDeferral bool
-	}{
-		{func() { failing.recordAbort(1) }, true},
-		{func() { process.overload.addStudy().removeStudy() }, true},
-		{healthy.clearAborts, false},
-		{func() { failing.recordAbort(2) }, true},
-		{failing.removeStudy, false},
-	} {
-		step.run()
-		requireValue(newLease(process, newLeaseSet(), 0).sendRenewal(t.Context(), pomonav1.LeaseMode_LEASE_MODE_UNSPECIFIED))(t)
-		if request := recorder.request; request.DefersMoves != step.expectsDeferral || request.IsOverloaded {
-			t.Errorf("step %d: the renewal is %v, expected defers_moves %t and no overload", index, request, step.expectsDeferral)
-		}
 	}
 }

@@ -3676,15 +3676,13 @@ type LeaseRenewal struct {
 	Mode          v1.LeaseMode           `protobuf:"varint,4,opt,name=mode,proto3,enum=pomona.v1.LeaseMode" json:"mode,omitempty"`
 	OtherLoad     uint64                 `protobuf:"varint,5,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	DefersMoves   bool                   `protobuf:"varint,6,opt,name=defers_moves,json=defersMoves,proto3" json:"defers_moves,omitempty"`
-	// This renewal may move here one study that has had no attempt, or whose
-	// latest one has failed while its lease has is_overloaded.
+	// This renewal may move here one study that has had no attempt.
 	AcceptsUnstartedStudy bool     `protobuf:"varint,7,opt,name=accepts_unstarted_study,json=acceptsUnstartedStudy,proto3" json:"accepts_unstarted_study,omitempty"`
 	StalledStudies        []string `protobuf:"bytes,8,rep,name=stalled_studies,json=stalledStudies,proto3" json:"stalled_studies,omitempty"`
 	StoppedIncarnations   []uint64 `protobuf:"fixed64,9,rep,packed,name=stopped_incarnations,json=stoppedIncarnations,proto3" json:"stopped_incarnations,omitempty"`
 	AwaitsClient          bool     `protobuf:"varint,10,opt,name=awaits_client,json=awaitsClient,proto3" json:"awaits_client,omitempty"`
 	// The result must have lease_peers and probe_addresses.
 	ListsPeers    bool `protobuf:"varint,11,opt,name=lists_peers,json=listsPeers,proto3" json:"lists_peers,omitempty"`
-	IsOverloaded  bool `protobuf:"varint,12,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3792,13 +3790,6 @@ func (x *LeaseRenewal) GetAwaitsClient() bool {
 func (x *LeaseRenewal) GetListsPeers() bool {
 	if x != nil {
 		return x.ListsPeers
-	}
-	return false
-}
-
-func (x *LeaseRenewal) GetIsOverloaded() bool {
-	if x != nil {
-		return x.IsOverloaded
 	}
 	return false
 }
@@ -5121,7 +5112,6 @@ type LeaseRecord struct {
 	// As in TransactionRecord.
 	AwaitsClock  bool `protobuf:"varint,8,opt,name=awaits_clock,json=awaitsClock,proto3" json:"awaits_clock,omitempty"`
 	AwaitsClient bool `protobuf:"varint,9,opt,name=awaits_client,json=awaitsClient,proto3" json:"awaits_client,omitempty"`
-	IsOverloaded bool `protobuf:"varint,10,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// As in RenewLease.
 	LacksEvaluationSum bool `protobuf:"varint,45,opt,name=lacks_evaluation_sum,json=lacksEvaluationSum,proto3" json:"lacks_evaluation_sum,omitempty"`
 	HasFifthVersion    bool `protobuf:"varint,46,opt,name=has_fifth_version,json=hasFifthVersion,proto3" json:"has_fifth_version,omitempty"`
@@ -5218,13 +5208,6 @@ func (x *LeaseRecord) GetAwaitsClock() bool {
 func (x *LeaseRecord) GetAwaitsClient() bool {
 	if x != nil {
 		return x.AwaitsClient
-	}
-	return false
-}
-
-func (x *LeaseRecord) GetIsOverloaded() bool {
-	if x != nil {
-		return x.IsOverloaded
 	}
 	return false
 }
@@ -6253,7 +6236,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x0faggregator_name\x18\x01 \x01(\tR\x0eaggregatorName\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.pomona.state.v1.LeaseRenewalR\arequest\x120\n" +
 	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\x12*\n" +
-	"\x11has_fifth_version\x18. \x01(\bR\x0fhasFifthVersion\"\xdc\x03\n" +
+	"\x11has_fifth_version\x18. \x01(\bR\x0fhasFifthVersion\"\xb7\x03\n" +
 	"\fLeaseRenewal\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -6268,8 +6251,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\rawaits_client\x18\n" +
 	" \x01(\bR\fawaitsClient\x12\x1f\n" +
 	"\vlists_peers\x18\v \x01(\bR\n" +
-	"listsPeers\x12#\n" +
-	"\ris_overloaded\x18\f \x01(\bR\fisOverloaded\"\xe9\x01\n" +
+	"listsPeers\"\xe9\x01\n" +
 	"\rSetStudyState\x12\x14\n" +
 	"\x05study\x18\x01 \x01(\tR\x05study\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.pomona.v1.StudyStateR\x05state\x12\x1d\n" +
@@ -6381,7 +6363,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"\x14QueuedDecisionRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12:\n" +
-	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\xbc\x03\n" +
+	"\bdecision\x18\x03 \x01(\v2\x1e.pomona.state.v1.ShardDecisionR\bdecision\"\x97\x03\n" +
 	"\vLeaseRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0faggregator_name\x18\x02 \x01(\tR\x0eaggregatorName\x12\x18\n" +
@@ -6393,9 +6375,7 @@ const file_pomona_state_v1_decision_proto_rawDesc = "" +
 	"other_load\x18\x06 \x01(\x04R\totherLoad\x12!\n" +
 	"\fdefers_moves\x18\a \x01(\bR\vdefersMoves\x12!\n" +
 	"\fawaits_clock\x18\b \x01(\bR\vawaitsClock\x12#\n" +
-	"\rawaits_client\x18\t \x01(\bR\fawaitsClient\x12#\n" +
-	"\ris_overloaded\x18\n" +
-	" \x01(\bR\fisOverloaded\x120\n" +
+	"\rawaits_client\x18\t \x01(\bR\fawaitsClient\x120\n" +
 	"\x14lacks_evaluation_sum\x18- \x01(\bR\x12lacksEvaluationSum\x12*\n" +
 	"\x11has_fifth_version\x18. \x01(\bR\x0fhasFifthVersion\"\xb5\x01\n" +
 	"\x10StagedBlobRecord\x12)\n" +

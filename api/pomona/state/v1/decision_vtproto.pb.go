@@ -4457,16 +4457,6 @@ func (m *LeaseRenewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsOverloaded {
-		i--
-		if m.IsOverloaded {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.ListsPeers {
 		i--
 		if m.ListsPeers {
@@ -5962,16 +5952,6 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xe8
-	}
-	if m.IsOverloaded {
-		i--
-		if m.IsOverloaded {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.AwaitsClient {
 		i--
@@ -8735,9 +8715,6 @@ func (m *LeaseRenewal) SizeVT() (n int) {
 	if m.ListsPeers {
 		n += 2
 	}
-	if m.IsOverloaded {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9304,9 +9281,6 @@ func (m *LeaseRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AwaitsClient {
-		n += 2
-	}
-	if m.IsOverloaded {
 		n += 2
 	}
 	if m.LacksEvaluationSum {
@@ -19451,26 +19425,6 @@ func (m *LeaseRenewal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsPeers = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsOverloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23034,26 +22988,6 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsClient = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsOverloaded = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LacksEvaluationSum", wireType)

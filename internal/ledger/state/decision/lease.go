@@ -60,7 +60,6 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 		OtherLoad:      min(request.OtherLoad, maxOtherLoad),
 		DefersMoves:    request.DefersMoves,
 		AwaitsClient:   request.AwaitsClient,
-		IsOverloaded:   request.IsOverloaded,
 
 		LacksEvaluationSum: command.LacksEvaluationSum,
 		HasFifthVersion:    command.HasFifthVersion,
@@ -90,7 +89,7 @@ func (group *Group) renewLease(command *statev1.RenewLease) *statev1.DecisionRes
 	group.assignStudies()
 
 	if request.AcceptsUnstartedStudy && !isDraining {
-		group.takeUnreleasedStudy(group.leases.Get(incarnation))
+		group.takeUnstartedStudy(group.leases.Get(incarnation))
 	}
 	studies, loads := group.selectLeasedStudies(incarnation), group.sumLoads()
 	if len(studies) == 0 && !group.isNeededAsSpare(group.leases.Get(incarnation), loads) {

@@ -9,6 +9,7 @@ import (
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -28,6 +29,10 @@ func TestLeadersLeaveANodeThatCannotWriteTheArchive(t *testing.T) {
 		}
 	}
 	testutil.WaitUntil(t, "both other nodes have read the wrong key", func() bool { return len(f.getReport().Archive.Locations[0].FailedNodeIDs) == 2 })
+	// A restarted node that loses its leader before it has recovered waits for that leader.
+	testutil.WaitUntil(t, "every replica has recovered", func() bool {
+		return ledgerclient.CheckRecovered(testutil.Must(f.operator.GetStatus(f.ctx, &pomonav1.GetStatusRequest{}))) == nil
+	})
 	testutil.RequireNoError(t, os.WriteFile(f.GetArchiveKeyPath(), key, 0o600))
 	testutil.RequireNoError(t, writer.Kill())
 	testutil.WaitUntil(t, "the other nodes lead every group", func() bool {

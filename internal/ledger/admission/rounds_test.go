@@ -86,7 +86,9 @@ func (leader *simulatedLeader) reserveRound(t *testing.T, round Round, slotTime 
 type consortiumResult struct {
 	onTimeFraction, shedFraction     float64
 	longestReservation, p99DiskDelay time.Duration
-	minReleaseCount                  int
+	// refusedFraction also has the rounds that were reserved after a refusal.
+	refusedFraction float64
+	minReleaseCount int
 }
 
 // simulateConsortium runs four slots of 150 studies on four leaders. They need 65 MB a second of disk.
@@ -97,7 +99,7 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 		leaders[index] = &simulatedLeader{Controller: newControllerForCores(8), disk: disk}
 	}
 	random, startTime := rand.New(rand.NewPCG(seed, 0)), time.Now()
-	var finishedStudyCount, shedCount, onTimeCount atomic.Int64
+	var finishedStudyCount, refusedCount, shedCount, onTimeCount atomic.Int64
 	longestReservations, releaseCounts := make([]time.Duration, studyCount), make([]int, studyCount)
 	for index := range studyCount {
 		study, leader := fmt.Sprint(index), leaders[random.IntN(len(leaders))]
@@ -113,7 +115,11 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 				time.Sleep(time.Until(slotTime))
 				attempt++
 				round := Round{Study: study, Attempt: attempt, Slot: slot + 1, Period: period, EstimatedCost: 1000}
+				firstOpenTime := time.Now()
 				openTime, isReserved := leader.reserveRound(t, round, slotTime)
+				if !isReserved || openTime.After(firstOpenTime) {
+					refusedCount.Add(1)
+				}
 				if !isReserved {
 					shedCount.Add(1)
 					continue
@@ -148,6 +154,7 @@ func simulateConsortium(t *testing.T, disk *simulatedNode, seed uint64) consorti
 	return consortiumResult{
 		onTimeFraction:     float64(onTimeCount.Load()) / (studyCount * slotCount),
 		shedFraction:       float64(shedCount.Load()) / (studyCount * slotCount),
+		refusedFraction:    float64(refusedCount.Load()) / (studyCount * slotCount),
 		longestReservation: slices.Max(longestReservations),
 		minReleaseCount:    slices.Min(releaseCounts),
 		p99DiskDelay:       diskDelays[len(diskDelays)*99/100],
@@ -174,8 +181,8 @@ func TestJitterAndShortStallsShedNoRound(t *testing.T) {
 		for _, stallTime := range []time.Duration{20 * time.Second, 50 * time.Second, 80 * time.Second} {
 			time.AfterFunc(stallTime, func() { disk.queueWrite(2 * megabytesPerSecond) })
 		}
-		if result := simulateConsortium(t, disk, 0); result.onTimeFraction != 1 {
-			t.Errorf("result is %+v, expected every round on time", result)
+		if result := simulateConsortium(t, disk, 0); result.onTimeFraction != 1 || result.refusedFraction > 0 {
+			t.Errorf("result is %+v, expected every round on time, and no refusal", result)
 		}
 	})
 }
@@ -186,8 +193,8 @@ func TestSheddingEndsSoonAfterALongStall(t *testing.T) {
 		disk := &simulatedNode{costPerSecond: megabytesPerSecond}
 		time.AfterFunc(40*time.Second, func() { disk.queueWrite(6 * megabytesPerSecond) })
 		result := simulateConsortium(t, disk, 0)
-		if t.Logf("shedFraction is %.3f", result.shedFraction); result.shedFraction > 0.05 {
-			t.Error("expected a shedFraction of at most 0.05")
+		if t.Logf("refusedFraction is %.3f", result.refusedFraction); result.refusedFraction > 0.05 {
+			t.Error("expected a refusedFraction of at most 0.05")
 		}
 	})
 }

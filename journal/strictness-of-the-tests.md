@@ -39,3 +39,13 @@ The test fails for each seeded defect. Those marked * passed before the change.
 | The upgrade runs | Hospitals of version 3 | They take one earlier release. Version 4's two runs with such hospitals passed once on this ledger. |
 | `TestClusterVersionAwaitsNoDrainedNodeThatIsDown` | One excuse may not suffice | Below version 4, nodes pass no excuse on |
 | Acceptance | Half of the reads of audit heads, before `add-groups` | They name a missing group. No fix was tried. |
+
+## A second reader of the later fixes
+
+| Test | What is lost |
+| --- | --- |
+| `checkNobodyIsUnrestated` and `TestOnlyPatientsOfTheFirstReleaseAwaitARestatement` | They wait for the migration, because merged persons are now denied during it. Only the wait of one minute bounds that denial. |
+| `TestDaemon` | A delay of under 6 s in only some sessions, or in the evaluation round |
+| The tests of `majorityClock`, which replace an expected failure | Nothing fails if a caller reads the node's own clock again. |
+
+Two more were repaired: admission's tests of short stalls count refused rounds again, and the test of the advice on the heap runs before others advise it.

@@ -34,6 +34,7 @@ type location struct {
 	sweepTime      time.Time
 	temporaryNames []string
 	calls          archive.CallTracker
+	peerProbe      exclusiveProbe
 
 	// Archiver.mutex guards the fields below.
 	state archive.LocationState

@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,17 +33,39 @@ func (archiver *Archiver) probeForPeers(ctx context.Context) {
 func (archiver *Archiver) probeLocations(ctx context.Context, sizeBytes int) bool {
 	ctx, cancel := context.WithTimeout(ctx, archive.ComputeProbeTimeout(sizeBytes))
 	defer cancel()
-	var isWritten atomic.Bool
-	var probes sync.WaitGroup
-	locations, working := archiver.listWorkingLocations()
-	for index, target := range working.Locations {
-		probes.Go(func() {
-			if archiver.checkLocation(ctx, locations[index], target) == nil && target.ProbeWrite(ctx, archiver.configuration.Ledger.NodeID, sizeBytes) == nil {
-				isWritten.Store(true)
-				cancel()
-			}
+	locations, _ := archiver.listWorkingLocations()
+	results := make(chan bool, len(locations))
+	for _, location := range locations {
+		location.peerProbe.startProbe(results, func() bool {
+			return archiver.checkLocation(ctx, location, location.Location) == nil &&
+				location.ProbeWrite(ctx, archiver.configuration.Ledger.NodeID, sizeBytes) == nil
 		})
 	}
-	probes.Wait()
-	return isWritten.Load()
+	for range locations {
+		select {
+		case isWritten := <-results:
+			if isWritten {
+				return true
+			}
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return false
+}
+
+// exclusiveProbe holds at most one thread in a location whose calls ignore their context, as on a hung mount.
+type exclusiveProbe struct{ isRunning atomic.Bool }
+
+// startProbe sends the result of run, or false at once if an earlier probe has not returned. results must have room for it.
+func (probe *exclusiveProbe) startProbe(results chan<- bool, run func() bool) {
+	if probe.isRunning.Swap(true) {
+		results <- false
+		return
+	}
+	go func() {
+		isWritten := run()
+		probe.isRunning.Store(false)
+		results <- isWritten
+	}()
 }

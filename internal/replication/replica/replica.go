@@ -118,6 +118,8 @@ type peer struct {
 	// stop is nil unless the peer has announced a clean stop.
 	stop   *witnessedStop
 	probes probeState
+	// servedTransferIDs are those of the peer's latest transfers from this replica.
+	servedTransferIDs []uint64
 	// requestRelayID is the relay of the peer's last recovery or transfer request, and responseRelayID that of its last
 	// recovery response. Zero is the direct link.
 	requestRelayID, responseRelayID uint64

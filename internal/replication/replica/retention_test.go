@@ -43,11 +43,12 @@ func TestLogKeptForSnapshotReceiverGrowsWithSnapshot(t *testing.T) {
 		}
 	}
 	writeValues(keyCount)
-	// The first chunk then has the whole snapshot.
+	// The chunk after the header then has the whole snapshot.
 	group.limits.MessageBytes *= minAnswerDivisor
-	chunk := findBody[wire.TransferChunk](group.deliver(3, &wire.TransferRequest{TransferID: 1}), 3)
+	group.deliver(3, &wire.TransferRequest{TransferID: 1})
+	chunk := findBody[wire.TransferChunk](group.deliver(3, &wire.TransferRequest{TransferID: 1, Sequence: 1}), 3)
 	if len(chunk.Pairs) < keyCount*9/10 {
-		t.Fatalf("the first chunk has %d pairs, expected about %d", len(chunk.Pairs), keyCount)
+		t.Fatalf("the second chunk has %d pairs, expected about %d", len(chunk.Pairs), keyCount)
 	}
 	// The first count is six times diskRetentionFactor checkpoint limits.
 	for _, isKept := range []bool{true, false} {

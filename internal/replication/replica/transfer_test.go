@@ -152,6 +152,32 @@ func TestBudgetDelaysNoShortTransferAndOutlastsNoSilentReceiver(t *testing.T) {
 	}
 }
 
+// A receiver accepts any answer with the awaited transfer ID and sequence number. Two that differ would leave pairs out.
+func TestSnapshotRequestHasOnlyOneAnswer(t *testing.T) {
+	source, budget := newScriptedGroup(t), &scriptedBudget{}
+	source.limits.CheckpointBytes, source.transferBudget = 100, budget
+	source.electReplica()
+	for index := range 100 {
+		source.Propose(fmt.Appendf(nil, "%d=%s", index, strings.Repeat("v", 100)), func(Outcome) {})
+		source.runTasks()
+		source.acknowledgeLog(2)
+		source.acknowledgeLog(3)
+		source.trimDiskLog()
+		source.runTasks()
+	}
+	requestChunk := func(transferID uint64) *wire.TransferChunk {
+		return findBody[wire.TransferChunk](source.deliver(3, &wire.TransferRequest{TransferID: transferID}), 3)
+	}
+	first := requestChunk(1)
+	budget.isExhausted = true
+	if second := requestChunk(2); first.SnapshotMembership.Index == 0 || len(first.Pairs) != len(second.Pairs) {
+		t.Errorf("the first chunk is %+v with a budget and %+v without, expected the same start of a snapshot", first, second)
+	}
+	if chunk := requestChunk(1); chunk != nil {
+		t.Errorf("a delayed request of a closed transfer has the answer %+v, expected none", chunk)
+	}
+}
+
 // Node 2 is the source of a snapshot, during which node 3 becomes leader.
 func TestCatchUpContinuesFromItsSourceAfterAChangeOfLeader(t *testing.T) {
 	type transfer struct {

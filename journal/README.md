@@ -190,6 +190,7 @@ describes the code of its time. The [manual](../docs/README.md) describes the pr
 - [Why the generator collapsed at the ceiling](generator-overload.md)
 - [Measuring overload](overload-benchmark.md)
 - [Why the replication tests stall on a busy host](race-detector-stalls.md)
+- [What the fixes after the speed work cost](cost-of-the-later-fixes.md)
 - [Which loosened tests are strict again](strictness-of-the-tests.md)
 
 ## Bugs

@@ -35,6 +35,8 @@ type receiver struct {
 	// target is the least that the source's log must reach.
 	target  wire.Position
 	request wire.TransferRequest
+	// sourceToken is the IssuedToken of the first answer.
+	sourceToken uint64
 	// header is chunk zero, or nil before it arrives or if there is nothing to copy.
 	header  *wire.TransferChunk
 	entries []*raftpb.Entry
@@ -128,6 +130,22 @@ func (receiver *receiver) isAwaiting(transferID, sequence uint64) bool {
 	return receiver != nil && receiver.isWaiting && transferID == receiver.request.TransferID && sequence == receiver.request.Sequence
 }
 
+// acceptAnswer reports whether a chunk or part is awaited, and from the source of the earlier ones. A repeated first request can
+// open a second source, also after a restart. That one cuts other chunks, or copies another log, so a mixture would lack keys.
+func (replica *Replica) acceptAnswer(transferID, sequence, issuedToken uint64) bool {
+	receiver := replica.receiver
+	if !receiver.isAwaiting(transferID, sequence) {
+		return false
+	}
+	if receiver.header == nil && len(receiver.parts) == 0 {
+		receiver.sourceToken = issuedToken
+	} else if issuedToken != receiver.sourceToken {
+		replica.abortTransfer("the source has opened the transfer again")
+		return false
+	}
+	return true
+}
+
 func (receiver *receiver) recordAnswer() {
 	receiver.answerTicks, receiver.waitedTicks = receiver.waitedTicks, 0
 }
@@ -135,9 +153,6 @@ func (receiver *receiver) recordAnswer() {
 // handleTransferPart keeps every new byte, also of the late answer to an earlier request.
 func (replica *Replica) handleTransferPart(part *wire.TransferPart) {
 	receiver := replica.receiver
-	if !receiver.isAwaiting(part.TransferID, part.Sequence) {
-		return
-	}
 	receivedBytes := uint64(len(receiver.parts))
 	if part.Offset > receivedBytes || part.Offset+uint64(len(part.Data)) <= receivedBytes {
 		return
@@ -154,9 +169,6 @@ func (replica *Replica) handleTransferPart(part *wire.TransferPart) {
 
 func (replica *Replica) handleTransferChunk(chunk *wire.TransferChunk) {
 	receiver := replica.receiver
-	if !receiver.isAwaiting(chunk.TransferID, chunk.Sequence) {
-		return
-	}
 	if receiver.parts = nil; receiver.waitedTicks > 0 {
 		receiver.recordAnswer()
 	}

@@ -98,7 +98,8 @@ type peer struct {
 	// issuedToken is replaced whenever the peer starts to recover. Its earlier
 	// incarnations cannot know the new value, so their messages are rejected
 	// however long a connection or queue has held them. So are messages that
-	// were sent to an earlier incarnation of this replica.
+	// were sent to an earlier incarnation of this replica. It is also replaced
+	// for each [transferSource], and so identifies the source of an answer.
 	issuedToken, echoedToken uint64
 	// recoveryRequest is the last one received, and barrier the entry proposed
 	// for its nonce.
@@ -118,8 +119,6 @@ type peer struct {
 	// stop is nil unless the peer has announced a clean stop.
 	stop   *witnessedStop
 	probes probeState
-	// servedTransferIDs are those of the peer's latest transfers from this replica.
-	servedTransferIDs []uint64
 	// requestRelayID is the relay of the peer's last recovery or transfer request, and responseRelayID that of its last
 	// recovery response. Zero is the direct link.
 	requestRelayID, responseRelayID uint64
@@ -273,9 +272,13 @@ func (replica *Replica) stepMessage(message *wire.Message, relayID uint64) {
 		sender.requestRelayID = relayID
 		replica.handleTransferRequest(sender, body)
 	case *wire.TransferChunk:
-		replica.handleTransferChunk(body)
+		if replica.acceptAnswer(body.TransferID, body.Sequence, message.IssuedToken) {
+			replica.handleTransferChunk(body)
+		}
 	case *wire.TransferPart:
-		replica.handleTransferPart(body)
+		if replica.acceptAnswer(body.TransferID, body.Sequence, message.IssuedToken) {
+			replica.handleTransferPart(body)
+		}
 	case *wire.StateHash:
 		replica.handleStateHash(sender, *body)
 	case *wire.StopNotice:

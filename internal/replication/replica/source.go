@@ -14,9 +14,6 @@ import (
 // snapshot, during which the log that it needs next is retained.
 const sourceIdleTicks = 10 * ticksPerSecond
 
-// maxServedTransferCount bounds the IDs of a peer's earlier transfers that a source remembers.
-const maxServedTransferCount = 16
-
 // A receiver fetches one answer in a round trip, and needs a second snapshot if the log outgrows its retention meanwhile. So
 // answers grow, and shrink only while one takes slowAnswerTicks longer than the fastest did. The receiver's timeout then
 // measures a silent source, and not a slow link or a large value. A delay that every answer has, such as a round trip or a
@@ -84,11 +81,7 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 		if request.Sequence != 0 || request.Offset != 0 || replica.receiver != nil && replica.receiver.isInstalling {
 			return
 		}
-		// A second source of one transfer could cut the snapshot into other chunks, of which the receiver would accept a mixture.
-		if slices.Contains(sender.servedTransferIDs, request.TransferID) {
-			return
-		}
-		sender.servedTransferIDs = append(sender.servedTransferIDs[max(0, len(sender.servedTransferIDs)-maxServedTransferCount+1):], request.TransferID)
+		sender.issuedToken = replica.environment.DrawRandom()
 		replica.closeSource(sender)
 		source = replica.openSource(request)
 		if sender.source = source; source.snapshot != nil {
@@ -138,7 +131,7 @@ func (replica *Replica) handleTransferRequest(sender *peer, request *wire.Transf
 // timeout still measures only a silent source. The last few entries do not wait: their group may have no quorum without them.
 func (replica *Replica) readWithinBudget(source *transferSource, nodeID, sequence uint64) (chunk *wire.TransferChunk) {
 	if source.snapshot != nil && sequence == 0 {
-		// A restarted source may answer this request again, so the chunk must not depend on the budget.
+		// A second source may answer this request again, and a receiver of version 4 accepts both. So the budget must not change the chunk.
 		return source.startChunk(replica.group, sequence)
 	}
 	if replica.transferBudget == nil || source.isNearEnd(replica.limits.MessageBytes) {

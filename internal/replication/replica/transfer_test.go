@@ -152,7 +152,7 @@ func TestBudgetDelaysNoShortTransferAndOutlastsNoSilentReceiver(t *testing.T) {
 	}
 }
 
-// A receiver accepts any answer with the awaited transfer ID and sequence number. Two that differ would leave pairs out.
+// A receiver of version 4 accepts any answer with the awaited transfer ID and sequence number. Two that differ would leave pairs out.
 func TestSnapshotRequestHasOnlyOneAnswer(t *testing.T) {
 	source, budget := newScriptedGroup(t), &scriptedBudget{}
 	source.limits.CheckpointBytes, source.transferBudget = 100, budget
@@ -172,9 +172,6 @@ func TestSnapshotRequestHasOnlyOneAnswer(t *testing.T) {
 	budget.isExhausted = true
 	if second := requestChunk(2); first.SnapshotMembership.Index == 0 || len(first.Pairs) != len(second.Pairs) {
 		t.Errorf("the first chunk is %+v with a budget and %+v without, expected the same start of a snapshot", first, second)
-	}
-	if chunk := requestChunk(1); chunk != nil {
-		t.Errorf("a delayed request of a closed transfer has the answer %+v, expected none", chunk)
 	}
 }
 

@@ -49,13 +49,30 @@ func (attempt *attempt) canOmitOverdue(admission *admission, overdueCount int) b
 	return err == nil && attempt.checkSurvivors(admission.selectMembers(survived)) == nil
 }
 
-// computeEvaluationDelay gives a client that a round has omitted as long to return as it would have had without the early close.
-// No later round would count it in an evaluation's results.
-func (runner *studyRunner) computeEvaluationDelay(now time.Time) time.Duration {
-	if runner.record.GetReleasePending() || !evaluation.IsEvaluationRound(runner.definition.spec.StudySpec, runner.record.GetCurrentRound()) {
-		return 0
+// findEvaluationOpenTime gives a client that a round has omitted as long to return as it would have had without the early close.
+// No later round would count it in an evaluation's results. The result is zero or past if the next attempt need not wait.
+func (runner *studyRunner) findEvaluationOpenTime(ctx context.Context) time.Time {
+	if runner.record.GetReleasePending() || !evaluation.IsSkippableRound(runner.definition.spec.StudySpec, runner.record.GetCurrentRound()) {
+		return time.Time{}
 	}
-	return runner.earlyCloseDeadline.Sub(now)
+	// An earlyCloseDeadline follows the upload deadlines of all earlier runners' attempts.
+	if runner.earlyCloseDeadline.IsZero() && time.Now().Before(runner.takeoverDeadline) && runner.mayAwaitOmittedClient(ctx) {
+		return runner.takeoverDeadline
+	}
+	return runner.earlyCloseDeadline
+}
+
+// mayAwaitOmittedClient reports whether an earlier runner may have omitted a client that still has time to return for the current
+// evaluation round. It returns true if the ledger does not answer.
+func (runner *studyRunner) mayAwaitOmittedClient(ctx context.Context) bool {
+	// An upload_timeout within the period ends before the next slot, and the round's first attempt has followed the wait.
+	if schedule := runner.definition.schedule; schedule.uploadTimeout <= schedule.period || runner.record.GetLatestAttempt() > 0 {
+		return false
+	}
+	latest, err := runner.aggregator.ledger.GetModel(ctx,
+		&pomonav1.GetModelRequest{Study: runner.name, MetadataOnly: true, IncludeSurvivors: true})
+	return err != nil || latest.GetModel().GetVersion() != runner.record.GetCurrentRound()-1 ||
+		len(latest.GetSurvivors()) < int(runner.definition.spec.GetClientCount())
 }
 
 // PostponeUpload implements pomonav1connect.AggregatorServiceHandler.

@@ -39,6 +39,7 @@ type studyRunner struct {
 	logger      *slog.Logger
 	broadcaster *statusBroadcaster
 	cancel      context.CancelFunc
+	startTime   time.Time
 	// lastRequestTime is when a client last named the study, or nil. requestArrived has a value if that has changed.
 	lastRequestTime atomic.Pointer[time.Time]
 	requestArrived  chan struct{}
@@ -81,6 +82,8 @@ type studyRunner struct {
 	prefersLocalEpoch bool
 	// earlyCloseDeadline is the upload deadline of the latest attempt that closed without its overdue clients.
 	earlyCloseDeadline time.Time
+	// takeoverDeadline is no earlier than the upload deadline of any attempt that opened before startTime. It is zero if none did.
+	takeoverDeadline time.Time
 	// committedLog belongs to the latest attempt that this runner committed.
 	committedLog *stageLog
 	// lastCommit summarizes that attempt. Clients settle their accounts from it, without a call of their own.
@@ -102,6 +105,7 @@ func newStudyRunner(aggregator *aggregator, name string, cancel context.CancelFu
 		logger:          slog.With("study", name),
 		broadcaster:     newStatusBroadcaster(),
 		cancel:          cancel,
+		startTime:       time.Now(),
 	}
 }
 
@@ -169,11 +173,11 @@ func (runner *studyRunner) advanceStudy(ctx, idleCtx context.Context) error {
 	if err := runner.loadDefinition(study); err != nil {
 		return err
 	}
-	now := time.Now()
-	if delay := runner.computeEvaluationDelay(now); delay > 0 {
-		runner.nextAttemptTime.Store(new(now.Add(delay)))
-		return transport.Sleep(idleCtx, min(delay, maxFailureDelay))
+	if openTime := runner.findEvaluationOpenTime(idleCtx); time.Now().Before(openTime) {
+		runner.nextAttemptTime.Store(&openTime)
+		return transport.Sleep(idleCtx, min(time.Until(openTime), maxFailureDelay))
 	}
+	now := time.Now()
 	_, attemptDelay := runner.definition.schedule.planAttempt(now, study.GetChargedSlot())
 	runner.nextAttemptTime.Store(new(now.Add(attemptDelay)))
 	if runner.reserveModelMemory() || study.GetReleasePending() {
@@ -250,6 +254,9 @@ func (runner *studyRunner) loadDefinition(study *pomonav1.Study) error {
 	runner.definition = &studyDefinition{
 		spec:     spec,
 		schedule: newSchedule(spec),
+	}
+	if study.GetCurrentRound() > 1 || study.GetLatestAttempt() > 0 {
+		runner.takeoverDeadline = runner.startTime.Add(runner.definition.schedule.uploadTimeout)
 	}
 	return nil
 }

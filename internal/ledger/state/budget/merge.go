@@ -130,6 +130,9 @@ func (shard *Shard) updateMerge(command *statev1.UpdateMerge) *statev1.ShardResu
 	shard.addDuplicatePolicies(index, command.DuplicatePolicyIds)
 	if record.SpendEntries != nil {
 		absorbedCount := record.SpendEntries.TokenCount
+		if shard.hasFifthVersion() {
+			deleteRestatedEntries(record.SpendEntries, command.DuplicateEntries)
+		}
 		if joinMerge(record, command); record.SpendEntries.TokenCount > absorbedCount && shard.hasFifthVersion() {
 			markMovedEntries(record.SpendEntries, index)
 		}

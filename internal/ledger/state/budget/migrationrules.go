@@ -129,15 +129,34 @@ func convertValue(origin statev1.SpendOrigin, index patient.Index, value *statev
 // addImportedEntry is [addEntry] for a value that an import states. The value replaces each
 // migrated entry without an ID that it repeats. So the result does not depend on the order of imports either.
 func addImportedEntry(set *statev1.SpendEntrySet, added *statev1.SpendEntry) {
-	value := added.Values[0]
-	set.Entries = slices.DeleteFunc(set.Entries, func(entry *statev1.SpendEntry) bool {
-		isRepeated := mayBeSameImport(entry, added) && getEntryUnits(entry) == value.Units && entry.Values[0].Order <= value.Order
-		if isRepeated {
-			added.ReplacedUnits = sortDistinct(append(added.ReplacedUnits, entry.ReplacedUnits...))
-		}
-		return isRepeated
-	})
+	set.Entries = slices.DeleteFunc(set.Entries, func(entry *statev1.SpendEntry) bool { return replaceRepeatedEntry(entry, added) })
 	addEntry(set, added)
+}
+
+// replaceRepeatedEntry reports whether imported, which has a value, repeats entry. It then gives imported the values that
+// corrections of entry have replaced, and the caller must delete entry.
+func replaceRepeatedEntry(entry, imported *statev1.SpendEntry) (isRepeated bool) {
+	value := imported.Values[0]
+	if isRepeated = mayBeSameImport(entry, imported) && getEntryUnits(entry) == value.Units && entry.Values[0].Order <= value.Order; isRepeated {
+		imported.ReplacedUnits = sortDistinct(append(imported.ReplacedUnits, entry.ReplacedUnits...))
+	}
+	return isRepeated
+}
+
+// deleteRestatedEntries precedes [absorbEntries], and modifies duplicates. A value that set has for a token that it has not
+// absorbed was forwarded during the merge, perhaps after the merge read that token's entries. It replaces those that it repeats,
+// as it would have after the merge. Unmatched entries name no token, and are left to [deleteMatchedValues].
+func deleteRestatedEntries(set *statev1.SpendEntrySet, duplicates []*statev1.SpendEntrySet) {
+	for position, duplicate := range duplicates {
+		if isAbsorbed := position+1 < int(set.TokenCount); isAbsorbed {
+			continue
+		}
+		duplicate.Entries = slices.DeleteFunc(duplicate.Entries, func(entry *statev1.SpendEntry) bool {
+			return entry.Origin != originUnmatched && slices.ContainsFunc(set.Entries, func(forwarded *statev1.SpendEntry) bool {
+				return len(forwarded.Values) > 0 && replaceRepeatedEntry(entry, forwarded)
+			})
+		})
+	}
 }
 
 // mayBeSameImport reports whether entry was migrated without an ID, and may be from the same row as imported. No earlier

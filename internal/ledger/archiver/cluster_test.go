@@ -134,8 +134,18 @@ func TestOutageOfEveryLocationLosesNothing(t *testing.T) {
 		t.Errorf("problems are %q, expected the archive", problems)
 	}
 
-	testutil.RequireErrorText(t, f.enrollPatient(f.newBriefContext(), 6), "not mounted")
-	testutil.RequireErrorText(t, f.reservePatient(f.newBriefContext(), "large", 3, large), outageText)
+	refused := makeToken(6)
+	_, err := f.operator.EnrollPatients(f.newBriefContext(), &pomonav1.EnrollPatientsRequest{Policy: "standard", Tokens: refused[:]})
+	testutil.RequireErrorText(t, err, "not mounted")
+	testutil.RequireErrorText(t, err, first.path)
+	// A hospital gets no cause, in a call's error or in a batch's result.
+	for _, err := range []error{
+		f.enrollPatient(f.newBriefContext(), 6), f.reservePatient(f.newBriefContext(), "large", 3, large), f.reserveInBatch("batched", 3, large),
+	} {
+		if testutil.RequireErrorText(t, err, outageText); strings.Contains(err.Error(), first.path) {
+			t.Errorf("the hospital's error is %q, expected no location's path", err)
+		}
+	}
 	sampled := &pomonav1.Mechanism{NoiseMultiplier: smallCostMultiplier, SamplingRate: 0.1}
 	testutil.RequireErrorText(t, f.reservePatient(f.newBriefContext(), "sampled", 3, sampled), outageText)
 	testutil.RequireErrorText(t, f.withdrawPatient(f.newBriefContext(), 5), "repeat the call")

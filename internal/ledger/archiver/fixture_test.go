@@ -28,6 +28,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/ledgerclient"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/machines"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/net/protocodec"
 	"github.com/pomona-consortium/pomona/internal/ops/health"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -106,6 +107,16 @@ func (f *fixture) reservePatient(ctx context.Context, key string, number int, me
 		Key: key, Mechanism: mechanism, Patients: &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_Tokens{Tokens: token[:]}},
 	})
 	return err
+}
+
+// reserveInBatch is reservePatient as the only call of a batch.
+func (f *fixture) reserveInBatch(key string, number int, mechanism *pomonav1.Mechanism) error {
+	token := makeToken(number)
+	call := &pomonav1.TransactionCall{Kind: &pomonav1.TransactionCall_Reserve{Reserve: &pomonav1.ReserveBudgetRequest{
+		Key: key, Mechanism: mechanism, Patients: &pomonav1.PatientSelection{Form: &pomonav1.PatientSelection_Tokens{Tokens: token[:]}},
+	}}}
+	response := testutil.Must(f.hospital.BatchTransactions(f.ctx, &pomonav1.BatchTransactionsRequest{Calls: []*pomonav1.TransactionCall{call}}))
+	return apierror.FromDetail(response.Results[0].GetError())
 }
 
 func (f *fixture) getBudget(number int) *pomonav1.GetBudgetResponse {

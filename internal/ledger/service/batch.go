@@ -71,7 +71,7 @@ func (service *Service) BatchTransactions(
 		service.batchGoroutines.StartTask(func() {
 			result, err := runWithinSetCost(ctx, setCosts, call, service.runTransactionCall)
 			if err != nil {
-				result = &pomonav1.TransactionResult{Kind: &pomonav1.TransactionResult_Error{Error: apierror.ConvertToDetail(err)}}
+				result = &pomonav1.TransactionResult{Kind: &pomonav1.TransactionResult_Error{Error: apierror.ConvertToDetail(redactError(ctx, err))}}
 			}
 			results[index].Store(result)
 			if int(finishedCount.Add(1)) == len(results) {

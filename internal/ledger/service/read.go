@@ -48,7 +48,7 @@ func (service *Service) BatchReads(ctx context.Context, request *pomonav1.BatchR
 			defer running.Done()
 			var err error
 			if results[index], err = service.runReadCall(ctx, call); err != nil {
-				results[index] = &pomonav1.ReadResult{Kind: &pomonav1.ReadResult_Error{Error: apierror.ConvertToDetail(err)}}
+				results[index] = &pomonav1.ReadResult{Kind: &pomonav1.ReadResult_Error{Error: apierror.ConvertToDetail(redactError(ctx, err))}}
 			}
 		})
 	}

@@ -127,7 +127,7 @@ func (service *Service) interceptCall(next connect.UnaryFunc) connect.UnaryFunc 
 		layout := service.getHintLayout(request.Any())
 		group := layout.FindGroup(request.Any())
 		if err != nil {
-			if apierror.GetReason(err) == apierror.Unavailable && service.router.IsDown(group) {
+			if err = redactError(ctx, err); apierror.GetReason(err) == apierror.Unavailable && service.router.IsDown(group) {
 				return nil, ledgerclient.MarkGroupDown(err)
 			}
 			return nil, err

@@ -7,5 +7,5 @@
 - **Rejected:** Naming the decision group's unsettled commits in the reservation. That misses other groups' commits, and a hold that is released afterwards biases the round just as much.
 - **Cost:** Rounds of studies that compete for nearly exhausted patients now wait for each other. The load generator sets the limit to 1, which is the load that it had.
 - **The first fix was incomplete,** as a third model tester showed. If the hold is another study's at the same agents, their accounts have it too, and they do not name those patients. A join now says how many of its postponed patients are held. That fix had also removed the command line's default, which a node of version 4 still needs.
-- **Limits:** Patients who await a policy lookup count as neither, because they include those of an unreachable shard. They so dilute the fraction. Leaving them out of the denominator paused a healthy study at 27 of 27. Showing a lower bound if they exceed 5% was tried and undone: it also marked the statistics script's study, which has no fault, so a join must first say why it postpones. A held patient of several hospitals counts once for each. An agent of version 4 reports none as held.
+- **Limits:** Patients who await a policy lookup count as neither, because they include those of an unreachable shard. They [can make the fraction a lower bound](postponed-patients-dilute-denied-fraction.md). A held patient of several hospitals counts once for each. An agent of version 4 reports none as held.
 - **Tests:** `TestHeldCohortAbortsTheAttemptWithoutAPause`

@@ -22,7 +22,7 @@ type Cohort struct {
 	// NamedCount counts the distinct patients of all shards.
 	NamedCount uint64
 	// Exhausted has the further patients of an attempt whom their agents have left out for lack of allowance.
-	// PostponedCount counts those whom they have left out for any other reason.
+	// PostponedCount counts those whom they have left out for any other reason, except merged duplicates.
 	Exhausted      patient.PackedSet
 	PostponedCount uint64
 	// HeldCount is the part of PostponedCount whose allowance is held.

@@ -7,14 +7,20 @@ import (
 	"github.com/pomona-consortium/pomona/internal/ledger/router"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/patient"
-	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
 func TestDeniedFractionIsALowerBoundIfManyPatientsArePostponed(t *testing.T) {
 	named := patient.NewSet()
 	named.AddRange(0, 95)
 	calls := []router.Call{{GroupID: sharding.MakeShardID(0), Result: &statev1.ShardResult{}}}
-	cohort := &Cohort{PostponedCount: 200, HasAllOmissions: true, PatientsByShard: map[uint32]patient.PackedSet{0: patient.PackSet(named)}}
-	exhaustion, _ := sumExhaustion(calls, cohort)
-	testutil.ExpectFailure(t, exhaustion.IsComplete, "the exhaustion is {%v}, expected it to be incomplete", exhaustion)
+	for _, test := range []struct {
+		postponedCount, heldCount uint64
+		isComplete                bool
+	}{{0, 0, true}, {5, 0, true}, {6, 0, false}, {200, 0, false}, {200, 200, true}} {
+		cohort := &Cohort{PostponedCount: test.postponedCount, HeldCount: test.heldCount, HasAllOmissions: true}
+		cohort.PatientsByShard = map[uint32]patient.PackedSet{0: patient.PackSet(named)}
+		if exhaustion, _ := sumExhaustion(calls, cohort); exhaustion.IsComplete != test.isComplete {
+			t.Errorf("the exhaustion for %+v is {%v}", test, exhaustion)
+		}
+	}
 }

@@ -117,6 +117,10 @@ func sumExhaustion(calls []router.Call, cohort *Cohort) (exhaustion *statev1.Exh
 			reportedByShard[shard] = omitted
 		}
 	}
+	// Nobody has checked the allowance of the postponed patients who are not held. They must not hide more than one step of the fraction.
+	if 100*(cohort.PostponedCount-cohort.HeldCount) > studyspec.DeniedPercentStep*exhaustion.NamedCount {
+		exhaustion.IsComplete = false
+	}
 	return exhaustion, reportedByShard
 }
 

@@ -119,6 +119,7 @@ type selection struct {
 	// blocked patients lack only what pending uploads hold. unknown patients have no recorded policy, or a retired index.
 	allowed, blocked, unknown, exhausted []patient.Index
 	costUnits                            []uint64
+	duplicateCount                       int
 }
 
 // dividePatients omits the keys of omittedDuplicates. Any other duplicate needs its own allowance, and its
@@ -146,7 +147,11 @@ func (account *Account) dividePatients(
 				costCount += len(others)
 			}
 			combined, isBounded := state.combineEntries(*kept, others)
-			if _, isOmitted := omittedDuplicates[index]; isOmitted || !isBounded {
+			if _, isOmitted := omittedDuplicates[index]; isOmitted {
+				result.duplicateCount++
+				continue
+			}
+			if !isBounded {
 				continue
 			}
 			isPersonAllowed, isPersonAllowedWithoutHolds := account.checkAllowance(state, &combined, costUnits, costCount)
@@ -218,15 +223,22 @@ func (account *Account) SelectPatients(
 	return selected.allowed, cmp.Or(err, account.store.checkWritable())
 }
 
-// ListDenied returns those of patients, in order, who lack the allowance for attempt even without any hold, and the number
-// who lack it only because of a hold.
-func (account *Account) ListDenied(attempt Attempt, patients []patient.Index) (exhausted []patient.Index, heldCount int, _ error) {
+// Denials divides the patients whom an account denies in an attempt.
+type Denials struct {
+	// Exhausted has, in order, those who lack the allowance even without any hold.
+	Exhausted []patient.Index
+	// HeldCount counts those who lack it only because of a hold, and DuplicateCount the tokens that were merged into another.
+	HeldCount, DuplicateCount int
+}
+
+// ListDenied returns the denials among patients.
+func (account *Account) ListDenied(attempt Attempt, patients []patient.Index) (Denials, error) {
 	var selected selection
 	err := account.store.runTransaction(func(state *state) (_ *statev1.AccountRecord, err error) {
 		selected, err = account.dividePatients(state, attempt, patients, state.keptIndexes)
 		return nil, err
 	})
-	return selected.exhausted, len(selected.blocked), err
+	return Denials{Exhausted: selected.exhausted, HeldCount: len(selected.blocked), DuplicateCount: selected.duplicateCount}, err
 }
 
 // Admission is the verified result of a join.

@@ -59,13 +59,14 @@ func (attempt *Attempt) describeOmissions(cohort, selected []patient.Index) (*po
 	if len(selected) == len(cohort) {
 		return request, nil
 	}
-	exhausted, heldCount, err := attempt.agent.account.ListDenied(attempt.describeForAccount(), cohort)
+	denied, err := attempt.agent.account.ListDenied(attempt.describeForAccount(), cohort)
 	if err != nil {
 		return nil, err
 	}
-	request.PostponedPatientCount = uint32(max(0, len(cohort)-len(selected)-len(exhausted)))
-	request.HeldPatientCount = min(uint32(heldCount), request.PostponedPatientCount)
-	request.ExhaustedPatientList, err = patient.EncodeList(sortPatients(exhausted))
+	// A duplicate is no further patient. The ledger would take it for one whose allowance is unchecked.
+	request.PostponedPatientCount = uint32(max(0, len(cohort)-len(selected)-len(denied.Exhausted)-denied.DuplicateCount))
+	request.HeldPatientCount = min(uint32(denied.HeldCount), request.PostponedPatientCount)
+	request.ExhaustedPatientList, err = patient.EncodeList(sortPatients(denied.Exhausted))
 	return request, err
 }
 

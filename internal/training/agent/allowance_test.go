@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
 	"github.com/pomona-consortium/pomona/internal/study/model"
 	"github.com/pomona-consortium/pomona/internal/training/account"
@@ -203,5 +204,31 @@ func TestStrictAccountOmitsNoAdmittedPatient(t *testing.T) {
 	}
 	if join := fixture.lastJoin.Load(); join.GetHeldPatientCount() != 1 || join.GetPostponedPatientCount() != 1 {
 		t.Errorf("the join is {%v}, expected one postponed patient, who is held", join)
+	}
+}
+
+// mergeLedger reports patient 4 as a duplicate of patient 2, and fails the lookup for every shard but the first.
+type mergeLedger struct{ policyLedger }
+
+func (ledger mergeLedger) GetPatientPolicies(
+	ctx context.Context, request *pomonav1.GetPatientPoliciesRequest,
+) (*pomonav1.GetPatientPoliciesResponse, error) {
+	if request.Shard != 0 {
+		return nil, apierror.New(apierror.PermissionDenied, "shard %d does not answer", request.Shard)
+	}
+	response, err := ledger.policyLedger.GetPatientPolicies(ctx, request)
+	response.DuplicateIndexes, response.KeptIndexes = []patient.Index{4}, []patient.Index{2}
+	return response, err
+}
+
+func TestJoinPostponesAnUncheckedPatientButNoDuplicate(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.Ledger = mergeLedger{}
+	agent := fixture.newAgent("a")
+	mustSucceed(t, agent.openAccount(Options{AccountDirectory: t.TempDir() + "/account"}))
+	update := testutil.Must(fixture.joinAttempt(agent, 2, 4, patient.MakeIndex(1, 0)))
+	if join := fixture.lastJoin.Load(); !slices.Equal(update.GetAdmittedPatients(), []patient.Index{2}) ||
+		join.GetPostponedPatientCount() != 1 || join.GetHeldPatientCount() != 0 {
+		t.Errorf("the join is {%v} and admitted %v, expected patient 2, and one postponed patient who is not held", join, update.GetAdmittedPatients())
 	}
 }

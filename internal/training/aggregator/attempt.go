@@ -76,7 +76,7 @@ type member struct {
 	patients *patientList
 	// exhausted has those whom the client has left out for lack of allowance. It may be nil, and belongs to the runner likewise.
 	exhausted *patientList
-	// postponedCount is the number that it has left out for any other reason, and heldCount the part whose allowance is held.
+	// postponedCount is the number that it has left out for any other reason but a merge, and heldCount the part whose allowance is held.
 	postponedCount, heldCount uint32
 	// reportsOmissions is false for an agent of version 3, which states neither.
 	reportsOmissions bool

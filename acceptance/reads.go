@@ -38,7 +38,7 @@ func (run *run) readFromNode(ctx context.Context, nodeIndex int) {
 	var readers errgroup.Group
 	for sleepFor(ctx, 60*time.Millisecond) {
 		patient, study := run.drawPatient(random), drawElement(random, studyNames)
-		kind, group := random.IntN(10), random.Uint32N(2*decisionGroupCount)
+		kind, group := random.IntN(10), random.Uint32N(decisionGroupCount+run.addedGroupCount.Load())
 		readers.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 			defer cancel()

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -52,6 +53,8 @@ type run struct {
 
 	// admissions and uploads receive a study's name at that stage, if a fault is waiting for one.
 	admissions, uploads chan string
+	// addedGroupCount is the number of decision groups that addDecisionGroups has requested.
+	addedGroupCount atomic.Uint32
 
 	mutex         sync.Mutex // guards the fields below, and the Calls of each transaction
 	record        *Record

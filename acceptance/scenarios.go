@@ -232,6 +232,7 @@ func (injector *injector) changeNodes(ctx context.Context, arguments ...string) 
 
 // addDecisionGroups doubles the decision groups the first time, and later repeats that command.
 func (injector *injector) addDecisionGroups(ctx context.Context) error {
+	injector.run.addedGroupCount.Store(decisionGroupCount)
 	return injector.changeNodes(ctx, "add-groups", "--total", strconv.Itoa(2*decisionGroupCount))
 }
 

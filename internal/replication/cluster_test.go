@@ -31,6 +31,7 @@ import (
 const (
 	testGroup   = 7
 	testTimeout = 60 * time.Second
+	callTimeout = 10 * time.Second
 )
 
 // TestMain runs more tests at once than a small machine has cores, since they
@@ -373,7 +374,7 @@ func (cluster *testCluster) findLeader(groupID uint32) (leaderID uint64, leader 
 func (cluster *testCluster) callLeader(call func(ctx context.Context, leader *replication.Host) error) (leaderID uint64) {
 	cluster.t.Helper()
 	cluster.waitUntil("a leader serves the request", func() bool {
-		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 		defer cancel()
 		var leader *replication.Host
 		leaderID, leader = cluster.findLeader(testGroup)

@@ -143,17 +143,32 @@ func TestConcurrentCommandsShareEntries(t *testing.T) {
 	})
 }
 
+// A fake clock counts no CPU time, so the timeouts of a call and of a wait also bound that of the test's own process.
 func TestLargeValuesReachEmptyReplica(t *testing.T) {
 	t.Parallel()
-	runOnFakeClock(t, 3, replication.Limits{CheckpointBytes: 1 << 20}, func(_ *testing.T, cluster *testCluster) {
+	runOnFakeClock(t, 3, replication.Limits{CheckpointBytes: 1 << 20}, func(t *testing.T, cluster *testCluster) {
+		var commandCPUTimes []time.Duration
 		for index := range 3 {
+			startCPUTime := readProcessCPUTime(t)
 			cluster.propose(strconv.Itoa(index) + "=" + strings.Repeat(strconv.Itoa(index), 2<<20))
+			commandCPUTimes = append(commandCPUTimes, readProcessCPUTime(t)-startCPUTime)
 		}
+		startCPUTime := readProcessCPUTime(t)
 		cluster.crash(3)
 		cluster.nodes[3].fileSystem = vfs.NewCrashableMem()
 		cluster.start(3)
 		cluster.waitForConvergence(1, 2, 3)
+		if catchUpCPUTime := readProcessCPUTime(t) - startCPUTime; slices.Min(commandCPUTimes) > callTimeout || catchUpCPUTime > testTimeout {
+			t.Errorf("the CPU times are %v for the commands and %v for the catch-up, expected one command within %v and the catch-up within %v",
+				commandCPUTimes, catchUpCPUTime, callTimeout, testTimeout)
+		}
 	})
+}
+
+func readProcessCPUTime(t *testing.T) time.Duration {
+	var usage syscall.Rusage
+	testutil.RequireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func TestBlockedGroupDoesNotDelayOthersAndLeadersSpread(t *testing.T) {

@@ -46,3 +46,5 @@ and a voter voids it when it hears from an unexpected incarnation of a peer.
 It was not built. It needs a new record on disk with a sync at each start, a new message between all pairs, and a stricter barrier, which is the path of every ordinary restart.
 The model omits terms, absences, witnesses and the order of messages, and the first two rules that seemed safe already failed in it. The wait that it would end follows a planned stop, when an operator
 is present, loses nothing, and ends with the command that `status` names.
+
+`TestTwoOfThreeNodesResumeAfterCleanStopsInAnyOrder` is the expected failure. The stop of all nodes together has no test.

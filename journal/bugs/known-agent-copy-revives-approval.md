@@ -16,3 +16,4 @@ has no record of approvals.
 **Tests.** `TestCopiedApprovalIsSuspendedUntilApprovedAgain`, `TestSnapshotOrFirstVersionCopyRevivesNoApproval` and
 `TestSnapshotOfTheDataDirectoryRestoresNoUsedRound`.
 A snapshot of both is a [stated limit](../leads-of-version-3.md#limits-that-no-design-removes).
+`TestSnapshotOfBothDirectoriesRevivesNoApproval` is the expected failure.

@@ -28,3 +28,5 @@ is beside its configuration.
 
 **Test.** `TestNodeKeepsReceiptsOfAPICalls`, `TestRestoreReportsANodesRecreatedReceiptDirectory`, `TestAPIWithdrawalFailsIfItsReceiptIsNotStored`,
 `TestRetryOfAnUnrecordedKeyIsNotCharged` and those of `KeyLog`. `TestRestoreKeepsAPICallsWhoseReceiptsAreLost` is expected to fail.
+
+**Since version 4,** a restore replays the archive. The loss remains for backups of versions 2 and 3, and `TestRestoreOfAnEarlierBackupMatchesTheLostLedger` is the expected failure.

@@ -32,3 +32,4 @@ Without the catalog it serves 1 s later.
 
 **Tests.** `TestNodeWithoutAQuorumConfirmsNoManifest`, `TestUnverifiedNodeConfirmsNoManifest` and `TestStartingServerPrefersANodeThatReachesTheCatalog`.
 `TestNodeThatMissesAPublicationIsReportedAndCatchesUp` has the remaining case.
+The README lists it as an open bug, and `TestNodeWithoutTheCatalogConfirmsNoEarlierManifest` is the expected failure.

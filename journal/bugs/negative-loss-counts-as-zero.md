@@ -13,3 +13,5 @@ The refusal at first advised adding 7, which exceeds the default `max_loss`. It 
 case, and give negative values for valid losses, such as a divergence from targets that do not sum to 1.
 
 **Test.** `test_loss_that_can_be_negative_is_refused`, whose formula is expected to fail.
+
+**Since version 4,** a new study's encoding has negative losses. An earlier study's hash fixes its format, and `TestFirstFormatReportsTheTrueLossAndNoise` is the expected failure.

@@ -19,3 +19,4 @@ The log can withhold only a prefix. Withholding it up to the last key with the f
 uses hashes as keys, so hospitals could not verify their own charges, and it would recall no export that they already have.
 Withholding single records fails too: a hospital could not check the hash that links each to its predecessor, so it would miss a rewrite of everything before one.
 It is a [stated limit](../leads-of-version-3.md#limits-that-no-design-removes).
+`TestHospitalsReadNoTokenInAKeyOfSecondVersion` is the expected failure.

@@ -12,3 +12,4 @@ Found by a model tester.
   existing study files, and raise everyone's noise. Bins on the logit scale need a new setting, because released agents add their equal bins to the same sum.
   Neither was built. `TestDefaultBinsGiveTheAUROCOfARareOutcome` is expected to fail.
 - **Test:** `TestAUROCIsOmittedIfTheBinsDistortIt`.
+- **Since version 4,** a new study has 512 bins on the logit scale. Only an earlier study can still lack this AUROC.

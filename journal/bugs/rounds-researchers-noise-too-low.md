@@ -11,3 +11,4 @@ Found by a model that read the documents.
   figure that does not depend on the roster. Giving each hospital an equal share of the noise would make the real value nearly independent of the roster.
   That changes the encoding and the accounting that released agents use, and is untried.
 - **Test:** `TestResearchersNoiseCoversAnUnevenRoster` is expected to fail.
+- **Since version 4,** a new study measures its own noise. An earlier study keeps this figure, and `TestFirstFormatReportsTheTrueLossAndNoise` is the expected failure.

@@ -25,3 +25,4 @@ record has the same bytes as a write that a power loss tore. And once that relea
 `TestChainStaysValidUnderEarlierRelease` covers a rollback.
 `TestDamagedMetadataFileStopsNodeOrIsHarmless` damages every other file of a node's data directory.
 Version 4 [also refuses](../leads-of-version-3.md#damage-to-the-last-record-of-pebbles-manifest) a damaged last flush.
+`TestOpenRefusesDamageThatAnEarlierReleaseHasOpened` is the expected failure.

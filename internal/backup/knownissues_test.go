@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"hash/crc32"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/backup/frozen/receipt"
+	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -67,4 +69,51 @@ func TestRestoreOfAnEarlierBackupMatchesTheLostLedger(t *testing.T) {
 		budget := testutil.Must(cluster.operator.MergePatients(t.Context(), request)).Budget
 		testutil.ExpectFailure(t, budget.Merge.OverlapUnbounded, "remaining_units is %d, expected a bounded overlap of two tokens without spend", budget.RemainingUnits)
 	})
+}
+
+// This test shows an open bug, and is expected to fail: without a disk, a backup or --lost-at, nothing shows that a log is incomplete.
+func TestRestoreFromARecentCopyOfTheArchiveUndoesNoCall(t *testing.T) {
+	t.Parallel()
+	location, olderCopy := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "copy")
+	cluster, tokens := startFixture(t, singleNodeTopology, location), makeTokens("patient", 1)
+	cluster.enrollTokens("standard", tokens)
+	cluster.waitForCompleteArchive()
+	testutil.RequireNoError(t, cluster.LedgerNodes[0].Stop())
+	testutil.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-Rp", location, olderCopy).Run())
+	cluster.startProcesses(cluster.LedgerNodes...)
+	cluster.waitForRecovery()
+	cluster.withdrawConsent(tokens[0])
+	cluster.destroyLedger()
+	testutil.RequireNoError(t, os.RemoveAll(location))
+	testutil.RequireNoError(t, os.Rename(olderCopy, location))
+
+	report := cluster.restoreLedger()
+	isWithdrawn := cluster.getBudget(tokens[0]).ConsentWithdrawn
+	testutil.ExpectFailure(t, !isWithdrawn && len(report.Missing) == 0,
+		"consent_withdrawn is %t and missing is %q, expected the withdrawal or a report of the gap", isWithdrawn, report.Missing)
+}
+
+// This test shows an open bug, and is expected to fail: the restore of a backup of version 2 or 3 fences nothing. The old nodes
+// here are another copy of the deployment. Like nodes of those versions, they share no archive with the restored ledger, and
+// the restore cannot reach them.
+func TestOldNodesServeNoHospitalAfterTheRestoreOfAnEarlierBackup(t *testing.T) {
+	t.Parallel()
+	tokens := makeTokens("patient of both ledgers", 1)
+	startLedger := func() *fixture {
+		cluster, truth := openReleasedBackup(t, 3)
+		testutil.Must(cluster.prepareReleasedBackup(truth))
+		cluster.restoreNodes(cluster.LedgerNodes, "--repository=repository", "--key=key")
+		cluster.enrollTokens("standard", tokens)
+		return cluster
+	}
+	old, restored := startLedger(), startLedger()
+	restored.withdrawConsent(tokens[0])
+
+	// The hospital has the restored ledger's manifest, and still has the old addresses.
+	configuration := testutil.Must(client.LoadConfig(restored.GetConfigPath("hospital-0")))
+	configuration.LedgerAddresses = clustertest.LoadConfig(t, old.Cluster, "hospital-0").LedgerAddresses
+	old.hospital = testutil.Must(client.NewLedger(configuration))
+	t.Cleanup(old.hospital.Close)
+	response := testutil.Must(old.reserveLargeCost("after the withdrawal", tokens))
+	testutil.ExpectFailure(t, len(response.DeniedPositions) == 0, "denied_positions is %v at the old nodes, expected a refusal or the withdrawn patient", response.DeniedPositions)
 }

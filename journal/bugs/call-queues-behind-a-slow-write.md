@@ -7,6 +7,7 @@
 - **Rejected:** Segments with only the new entries, which would also overlap under heavy load, but must then count in order. A longer wait for shards: one dead shard would then stall these studies.
 - **Cost:** A slow location gets up to three times the writes, with repeated entries. Each still waits for its predecessor's transfer at 2 Mbit/s, so segments of hundreds of kilobytes gain nothing.
 - **Limit:** Writes of 1 s still stall periods of up to 5 s. For 2 s no fix exists, because a round waits twice.
+  `TestRoundWithAShortPeriodWaitsForASlowArchive` is expected to fail. It compares the timeout that a study's defaults give with the write's duration, and runs no round.
 - **Test:** `TestWaitingCallDoesNotQueueBehindTheWriteOfASlowLocation`.
 
 Real processes on a busy machine, with one delayed bucket, four hospitals, and an enrollment about every two seconds. Each figure is from one run of 24 s.

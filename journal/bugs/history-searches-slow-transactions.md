@@ -8,4 +8,5 @@ This is open, and its cause is not confirmed.
 - **Not reproduced:** Our runs lasted at most 6 minutes, on a saturated machine. Reservations took about 800 ms with either 3 to 5 or under one call of `MergePatients` a second.
 - **Tried:** Pricing `MergePatients` and `ListAccessRecords` as scans, which takes them out of the pool of small calls. In concurrent runs, reservations took 750 to 870 ms with it and 830 to 840 ms without, so we dropped it.
 - **Rejected:** A limit on the concurrent searches. One that waits for a slow location would delay all others, and a merge denies its patient until it ends.
+- **Test:** None. A count of the parts that a search reads would show only the suspected cause.
 - **Next:** Repeat the hour on a quiet machine, and cache the index parts.

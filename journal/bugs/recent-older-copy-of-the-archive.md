@@ -10,3 +10,4 @@
 - **Check:** Three nodes were killed ten times under transactions and enrollments, each time just after a backup. None of the 30 rehearsals, one for each disk with that backup, was refused.
 - **Limits:** A mark follows its write by up to a second, so a copy of the last second can pass. A backup of version 4 has no marks. The calls on the disk are not recovered.
 - **Tests:** `TestDiskOrBackupRevealsARecentOlderCopy`, its control `TestDiskAndBackupAheadOfTheArchiveBlockNoRestore`, and `TestMarksAreReadFromTheLogAndTheCheckpointOfADisk`.
+  `TestRestoreFromARecentCopyOfTheArchiveUndoesNoCall` is expected to fail: with no disk, backup or `--lost-at`, the restore has only the copy, which equals the archive of a ledger that was lost at that time. The case of the last second is a race, and has no test of its own.

@@ -7,4 +7,4 @@
 - **Rejected:** Matching all entries after the absorption. It would also delete an entry that a correction has made equal to a separate spend, and so understate the total.
   Reading the duplicates again before the last command only shortens the window.
 - **Cost:** The rule applies from cluster version 5 on, because a stored command must replay as it did.
-- **Test:** `TestRestatementAtEachStepOfAMergeGivesOneTotal`, which imports before each of the merge's calls in turn.
+- **Test:** `TestRestatementAtEachStepOfAMergeGivesOneTotal`, which imports before each of the merge's calls in turn. The tester's case now charges none of 200 persons twice.

@@ -275,6 +275,9 @@ func TestMergesSearchCanSkipALostObject(t *testing.T) {
 			f.reader.IsLost = func(_ uint32, name string) bool { return lostNames[name] }
 			if _, err := listAccessLog(t.Context(), f.querySealing, query); !errors.Is(err, ErrLost) || apierror.GetReason(err) != apierror.Unavailable {
 				t.Errorf("the error is %v, expected an unavailable history that is lost", err)
+			} else {
+				// The service finds the cause, which it hides from hospitals, by this text.
+				testutil.RequireErrorText(t, err, "the sealed history of decision group 0 cannot be read: ")
 			}
 
 			query.SkipsLost = true

@@ -3,13 +3,21 @@ package backup_test
 import (
 	"bytes"
 	"encoding/hex"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/client"
+	"github.com/pomona-consortium/pomona/internal/archive"
+	"github.com/pomona-consortium/pomona/internal/backup/repository"
+	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
 	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
+	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
 )
 
@@ -87,5 +95,48 @@ func TestArchiveAndBackupOfFourthReleaseRestore(t *testing.T) {
 				t.Errorf("study is %v, expected it to be paused at version %d", study, truth.LatestVersion)
 			}
 		})
+	}
+}
+
+// appendDecisionCommand adds an entry with command to the archived log of decision group 0, in every location.
+func (cluster *fixture) appendDecisionCommand(command *statev1.DecisionCommand) {
+	t, ctx := cluster.t, cluster.t.Context()
+	key := testutil.Must(repository.ParseKey(testutil.Must(os.ReadFile(cluster.GetArchiveKeyPath()))))
+	stored := archive.Archive{Key: key, Locations: testutil.Must(archive.OpenLocations(listMatches(t, cluster.Directory, "archive*")...))}
+	var lastName archive.SegmentName
+	var lastSegment archive.Segment
+	var lastRun *archive.Run
+	for _, path := range listMatches(t, cluster.GetArchivePath(), "log-0/[0-9]*") {
+		name := archive.SegmentName(filepath.Base(path))
+		segment := testutil.Must(stored.ReadSegment(ctx, name))
+		for index, run := range segment.Runs {
+			if run.GroupID == uint32(sharding.MakeDecisionGroupID(0)) && (lastRun == nil || run.GetLastIndex() > lastRun.GetLastIndex()) {
+				lastName, lastSegment, lastRun = name, segment, &segment.Runs[index]
+			}
+		}
+	}
+	lastRun.Entries = append(lastRun.Entries, [][]byte{statestore.Marshal(command)})
+	for _, location := range stored.Locations {
+		// The object is stored before the check of the marker, whose ID is not given here.
+		testutil.RequireErrorText(t, location.WriteSegment(ctx, "", 0, testutil.Must(stored.SealSegment(lastName, lastSegment))), "no marker")
+	}
+}
+
+// The first step of the upgrade verifies the archive of version 4, which has a pinned version only from its next snapshot on.
+func TestVerifyAcceptsAPinThatAwaitsASnapshotOfFourthRelease(t *testing.T) {
+	t.Parallel()
+	cluster, truth := openStoredBackup(t, fourthReleasePath)
+	// The decision group's older snapshot precedes the study.
+	newestPath := slices.Max(listMatches(t, cluster.GetArchivePath(), fmt.Sprintf("snapshots-0/%d.*", uint32(sharding.MakeDecisionGroupID(0)))))
+	removeMatches(t, cluster.Directory, "archive*/snapshots-0/"+filepath.Base(newestPath))
+	pin := &statev1.PinModel{Study: studyName, Version: truth.LatestVersion - 1, Pinned: true}
+	cluster.appendDecisionCommand(&statev1.DecisionCommand{Operation: &statev1.DecisionCommand_PinModel{PinModel: pin}})
+
+	var verification struct {
+		Versions map[string][]uint64 `json:"pinned_versions_awaiting_snapshot"`
+	}
+	output := testutil.Must(cluster.runCommand("ledger-1", "backup", "verify", "--lost-at", truth.LostAt))
+	if testutil.RequireNoError(t, json.Unmarshal(output, &verification)); !slices.Equal(verification.Versions[studyName], []uint64{pin.Version}) {
+		t.Errorf("the output is %s, expected version %d to await a snapshot", output, pin.Version)
 	}
 }

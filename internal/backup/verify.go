@@ -12,6 +12,7 @@ import (
 	"github.com/pomona-consortium/pomona/internal/archive/history"
 	"github.com/pomona-consortium/pomona/internal/backup/replay"
 	"github.com/pomona-consortium/pomona/internal/ledger/state/decision"
+	"github.com/pomona-consortium/pomona/internal/net/clusterversion"
 	"github.com/pomona-consortium/pomona/internal/net/transport"
 	"github.com/pomona-consortium/pomona/internal/ops/config"
 )
@@ -22,6 +23,9 @@ type Verification struct {
 	// EndTime is when the latest entry was archived.
 	EndTime      time.Time `json:"end_time"`
 	PatientCount uint64    `json:"patient_count"`
+	// PinnedVersionsAwaitingSnapshot has, by study, the pinned versions that a restore would lose. It is set only below cluster
+	// version 5, because version 4 archives them with its next snapshot.
+	PinnedVersionsAwaitingSnapshot map[string][]uint64 `json:"pinned_versions_awaiting_snapshot,omitempty"`
 }
 
 // VerifyArchive performs a restore without writing to any location, and checks each location's own copy of every object
@@ -62,7 +66,7 @@ func (origin *Origin) verifyEpoch(ctx context.Context, view *epochView, configur
 			return err
 		}
 		coverage := replayed.GetCoverage()
-		verification = &Verification{listLocationNames(view.Locations), getLatestEndTime(coverage), result.PatientCount}
+		verification = &Verification{Locations: listLocationNames(view.Locations), EndTime: getLatestEndTime(coverage), PatientCount: result.PatientCount}
 		damage = append(damage, coverage.Damage...)
 		roots, err := readSealedRoots(result.Stores)
 		loss, checkErr := roots.checkHistory(ctx, view.Archive, history.Check{ReadsAll: true, ReportDamage: func(err error) {
@@ -71,7 +75,12 @@ func (origin *Origin) verifyEpoch(ctx context.Context, view *epochView, configur
 			}
 		}})
 		endErr := checkEndTime(coverage, configuration, lossTime, startTime)
-		pinErr := checkPinnedVersions(ctx, view, result, !view.IsFenced && startTime.Sub(verification.EndTime) < lossTimeTolerance)
+		var pinErr error
+		if lost := result.LostPlacement; lost != nil && lost.ClusterVersion < clusterversion.Fifth {
+			verification.PinnedVersionsAwaitingSnapshot = result.LostPinnedVersions
+		} else {
+			pinErr = checkPinnedVersions(ctx, view, result, !view.IsFenced && startTime.Sub(verification.EndTime) < lossTimeTolerance)
+		}
 		return errors.Join(slices.Concat(replayed.missing, coverage.LostModels, []error{endErr, pinErr, err, loss, checkErr})...)
 	})
 	damage = damage[:min(len(damage), maxDamageCount)]

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -236,6 +238,10 @@ It changes nothing and needs no cluster. The replay needs as much space as the l
 		return app.PrintResult(verification, func(writer io.Writer) {
 			fmt.Fprintf(writer, "The archive is intact in %s. It has %s, and ends at %s.\n", strings.Join(verification.Locations, " and "),
 				common.FormatCount(verification.PatientCount, "patient"), verification.EndTime.Format(time.RFC3339))
+			for _, study := range slices.Sorted(maps.Keys(verification.PinnedVersionsAwaitingSnapshot)) {
+				fmt.Fprintf(writer, "It lacks the pinned versions %v of study %s, which version 4 archives with its next snapshot.\n",
+					verification.PinnedVersionsAwaitingSnapshot[study], study)
+			}
 		})
 	})
 	return command

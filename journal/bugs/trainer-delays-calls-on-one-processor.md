@@ -19,3 +19,17 @@ Rejected:
 - **A lower priority for the trainer.** A priority belongs to a thread, and the trainer's own goroutines run on any.
 
 Test: `TestAgentKeepsAThreadBesideItsTrainer`. The remainder is the kernel's, and only a timed test could show it.
+
+## The benchmark
+
+    GOEXPERIMENT=simd go test ./internal/training/agent -exec 'taskset -c 0' -run '^$' -bench CallDuringTraining -cpu 2 -benchtime 400x
+
+It times an agent's call to a mock aggregator from when it is due, with and without a goroutine that computes. These runs had a high priority on a busy shared machine, and the medians were 0.9 to 1.1 ms in all of them.
+
+| p95 in ms | Idle | Computing |
+| --- | --- | --- |
+| One processor, 5 runs | 1.7 to 2.4 | 4.0 to 5.8 |
+| Two processors, 3 runs | 2.4 to 2.6 | 1.9, 2.1 and 4.0 |
+| Four processors, 1 run | 2.5 | 2.9 |
+
+Other processes also used those processors, which may explain the 4.0. Use an idle processor: a run of 50 calls at a low priority on a busy one gave 4.0 idle and 1.3 computing.

@@ -380,3 +380,32 @@ class ConstructedPatient:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: the globals of every method are state")
 def test_table_that_only_a_constructor_reads_is_no_state():
     assert id(ROWS_BY_ID) not in ObjectGraph(find_patient_references(ConstructedPatient(1)).shared).objects
+
+
+def swap_file_value(directory, value):
+    path = directory / "value"
+    previous = path.read_text()
+    # The rename keeps another worker from reading a partial value.
+    (temporary_path := directory / str(os.getpid())).write_text(str(value))
+    temporary_path.replace(path)
+    return float(previous)
+
+
+def swap_library_value(_, value):
+    previous = np.get_printoptions()["precision"]
+    np.set_printoptions(precision=value)
+    return previous
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: files and trusted libraries are not restored")
+@pytest.mark.parametrize("swap_value", [swap_file_value, swap_library_value])
+def test_state_in_a_file_or_a_trusted_library_reaches_no_other_patient(swap_value, tmp_path):
+    (tmp_path / "value").write_text("1")
+    # With more patients than workers, some worker computes two of them.
+    patient_count = 2 * torch.get_num_threads() + 4
+    with np.printoptions(precision=1):
+        study = create_study([partial(swap_value, tmp_path, 1000)] * patient_count, lambda: 1)
+        total = study.run_round().item()
+    if study.zeroed_counts:
+        pytest.fail(f"zeroed_counts is {study.zeroed_counts}, expected no failed patient")
+    assert total == patient_count

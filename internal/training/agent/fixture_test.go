@@ -41,7 +41,7 @@ const (
 type fixture struct {
 	// Ledger is set by the tests of an agent with an account.
 	account.Ledger
-	t          *testing.T
+	t          testing.TB
 	deployment *identity.Deployment
 	shared     *Shared
 	spec       *studyspec.Spec
@@ -88,11 +88,11 @@ func mustSucceed(t testing.TB, err error) {
 	}
 }
 
-func newFixture(t *testing.T, samplingRate float64) *fixture {
+func newFixture(t testing.TB, samplingRate float64) *fixture {
 	return newSizedFixture(t, samplingRate, testParameterCount)
 }
 
-func newSizedFixture(t *testing.T, samplingRate float64, parameterCount int) *fixture {
+func newSizedFixture(t testing.TB, samplingRate float64, parameterCount int) *fixture {
 	fixture := &fixture{
 		t:            t,
 		deployment:   identitytest.NewDeployment(t, identity.DeploymentOptions{}),
@@ -162,7 +162,7 @@ func newSizedFixture(t *testing.T, samplingRate float64, parameterCount int) *fi
 	return fixture
 }
 
-func signNewKey(t *testing.T, deployment *identity.Deployment, hospital int) identity.SignedClientKey {
+func signNewKey(t testing.TB, deployment *identity.Deployment, hospital int) identity.SignedClientKey {
 	credential := identitytest.IssueIdentity(t, deployment, fmt.Sprintf("client/hospital-%d/other", hospital)).GetCredential()
 	return credential.SignClientKey(identity.GetEpoch(time.Now()), identity.GenerateExchangeKey().GetPublicKey())
 }

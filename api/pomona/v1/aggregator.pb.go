@@ -396,7 +396,9 @@ type JoinRequest struct {
 	// toward the study's denied_percent, and nothing is reserved for them.
 	ExhaustedPatientList []byte `protobuf:"bytes,90,opt,name=exhausted_patient_list,json=exhaustedPatientList,proto3" json:"exhausted_patient_list,omitempty"`
 	// How many others it has left out, such as those whose allowance a pending
-	// upload holds. They count as patients of the cohort who are not exhausted.
+	// upload holds, but no merged duplicates. They count as patients of the cohort
+	// who are not exhausted. If those who are not held exceed 5% of the cohort,
+	// denied_percent is a lower bound.
 	PostponedPatientCount uint32 `protobuf:"varint,91,opt,name=postponed_patient_count,json=postponedPatientCount,proto3" json:"postponed_patient_count,omitempty"`
 	// How many of those it has left out because their allowance is held. They count
 	// as denied.

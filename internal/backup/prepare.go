@@ -297,7 +297,7 @@ func (origin *Origin) writeRestore(
 	}
 	result, err := replayed.Restore(ctx, replay.Plan{
 		RestoreID: target.Epoch, UnarchivedBillionths: coverage.UnarchivedBillionths, Secret: []byte(rand.Text() + rand.Text()),
-		Bound: options.Bound, WithdrawnDigests: options.WithdrawnDigests,
+		Bound: options.Bound, EarliestShardEndUnixMs: coverage.GetEarliestShardEnd(), WithdrawnDigests: options.WithdrawnDigests,
 		Caller: &statev1.Caller{Actor: configuration.Identity.GetPrincipal().String(), TimeUnixNs: time.Now().UnixNano()},
 	})
 	if err != nil {

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
+	pomonav1 "github.com/pomona-consortium/pomona/api/pomona/v1"
 	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/backup/repository"
 	"github.com/pomona-consortium/pomona/internal/ledger/sharding"
@@ -83,6 +85,17 @@ func NewArchiveSource(ctx context.Context, stored archive.Archive, backups []Sna
 			EndTimesUnixMs: map[sharding.GroupID]int64{}, EndIndexes: map[sharding.GroupID]uint64{}, ArchiveEndIndexes: map[sharding.GroupID]uint64{},
 		},
 	}, err
+}
+
+// GetEarliestShardEnd returns the value for [Plan].
+func (coverage Coverage) GetEarliestShardEnd() (timeUnixMs int64) {
+	timeUnixMs = math.MaxInt64
+	for id, endUnixMs := range coverage.EndTimesUnixMs {
+		if id.GetKind() == pomonav1.GroupKind_GROUP_KIND_BUDGET_SHARD {
+			timeUnixMs = min(timeUnixMs, endUnixMs)
+		}
+	}
+	return timeUnixMs
 }
 
 // GetCoverage must follow [Replay].

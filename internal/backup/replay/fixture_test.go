@@ -63,6 +63,8 @@ type testLedger struct {
 	// replaysDecisionsFirst reverses the order in which the logs are read.
 	replaysDecisionsFirst bool
 	lastID                uint64
+	// shardEndUnixMs is for a restore's plan. Every attempt opens at time 0.
+	shardEndUnixMs int64
 }
 
 func openLedger(t reporter, stores map[sharding.GroupID]statestore.Store) *testLedger {
@@ -83,7 +85,9 @@ func openLedger(t reporter, stores map[sharding.GroupID]statestore.Store) *testL
 }
 
 // newLedger has a policy, patientsPerShard patients on each shard, and a study that retains two versions.
-func newLedger(t reporter) *testLedger {
+func newLedger(t reporter) *testLedger { return newLedgerWithStudy(t, nil, 1000) }
+
+func newLedgerWithStudy(t reporter, spec []byte, roundCount uint64) *testLedger {
 	ledger := openLedger(t, nil)
 	ledger.applyToCatalog(&statev1.CreatePolicy{Policy: policy})
 	for shard := range uint32(layout.ShardCount) {
@@ -94,7 +98,7 @@ func newLedger(t reporter) *testLedger {
 	weights := makeWeights(0)
 	hash := sha256.Sum256(weights)
 	ledger.decide(&statev1.CreateStudy{
-		Name: studyName, RoundCount: 1000, RetainedVersionCount: 2, Load: 1, InitialWeightsSha256: hash[:],
+		Name: studyName, Spec: spec, RoundCount: roundCount, RetainedVersionCount: 2, Load: 1, InitialWeightsSha256: hash[:],
 		InitialWeights: ledger.stageBlob(weights, statev1.BlobKind_BLOB_KIND_UNSPECIFIED),
 	})
 	return ledger
@@ -335,6 +339,7 @@ func (ledger *testLedger) restoreWithBound(lengths cut, bound replay.Bound) (*te
 	}
 	restored, err := replayed.Restore(context.Background(), replay.Plan{
 		RestoreID: fmt.Sprint("restore-", ledger.newID()), UnarchivedBillionths: unarchivedBillionths, Secret: make([]byte, 32), Bound: bound,
+		EarliestShardEndUnixMs: ledger.shardEndUnixMs,
 	})
 	if err != nil {
 		ledger.t.Fatalf("restore %v: %v", lengths, err)

@@ -17,7 +17,6 @@ import (
 	"github.com/pomona-consortium/pomona/internal/privacy/accounting"
 	"github.com/pomona-consortium/pomona/internal/replication/statestore"
 	"github.com/pomona-consortium/pomona/internal/replication/storage"
-	"github.com/pomona-consortium/pomona/internal/study/studyspec"
 )
 
 // Plan is the input of [Ledger.Restore].
@@ -28,6 +27,8 @@ type Plan struct {
 	// Secret has at least 32 random bytes. A decision group that has no salt key derives one from it.
 	Secret []byte
 	Bound  Bound
+	// EarliestShardEndUnixMs is when the shortest log of a shard ends. It matters only with a Bound.
+	EarliestShardEndUnixMs int64
 	// WithdrawnDigests are withdrawn in the name of Caller.
 	WithdrawnDigests []patient.Digest
 	Caller           *statev1.Caller
@@ -214,7 +215,7 @@ func (state *restoration) restoreDecisionGroup(ctx context.Context, restored *gr
 			}
 			return weights, optimizerState
 		}, apply)
-		if err := state.boundUnrecordedRounds(study, studyRestore); err != nil {
+		if err := state.boundUnrecordedRounds(study, recovery.FindLatestChargeTime(study.Name), studyRestore); err != nil {
 			return err
 		}
 		command.Studies = append(command.Studies, studyRestore)
@@ -274,43 +275,6 @@ func (state *restoration) recoverDecisions(decisionGroup, shard *group) {
 			})
 		}
 	}
-}
-
-// boundUnrecordedRounds sets the rounds that a missing part of the archive may have had. A paused study may have been
-// resumed in it.
-func (state *restoration) boundUnrecordedRounds(study *pomonav1.Study, studyRestore *statev1.StudyRestore) error {
-	if state.plan.Bound.RoundCount == 0 ||
-		study.State != pomonav1.StudyState_STUDY_STATE_RUNNING && study.State != pomonav1.StudyState_STUDY_STATE_PAUSED {
-		return nil
-	}
-	spec, err := studyspec.Parse(study.Spec)
-	if err != nil {
-		return err
-	}
-	// A round that is charged or undecided may precede them.
-	firstRound := study.CurrentRound
-	if study.ReleasePending || study.UndecidedState != pomonav1.OutcomeState_OUTCOME_STATE_UNSPECIFIED {
-		firstRound++
-	}
-	roundCount := min(state.plan.Bound.RoundCount, spec.GetRoundCount()+1-firstRound)
-	unitsByOrder := make([]uint64, accounting.MaxOrder+1)
-	for order := accounting.MinOrder; order <= accounting.MaxOrder; order++ {
-		for _, rounds := range spec.SplitRounds(firstRound, firstRound+roundCount-1) {
-			roundUnits, err := rounds.ComputeCostUnits(order)
-			if err != nil {
-				return err
-			}
-			unitsByOrder[order] = accounting.AddUnits(unitsByOrder[order], accounting.MultiplyUnits(roundUnits, rounds.Count))
-		}
-	}
-	studyRestore.UnrecordedRoundCount = roundCount
-	for _, policy := range state.policies {
-		studyRestore.UnrecordedCostUnits = append(studyRestore.UnrecordedCostUnits, unitsByOrder[policy.Order])
-	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	state.unrecordedUnitsByOrder = accounting.AddUnitLists(state.unrecordedUnitsByOrder, unitsByOrder)
-	return nil
 }
 
 func (state *restoration) restoreShard(restored *group) error {

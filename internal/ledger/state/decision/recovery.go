@@ -155,6 +155,19 @@ func (recovery *Recovery) IsUnopened(sequence uint64) bool {
 	return sequence >= recovery.group.nextSequence || recovery.group.findGrant(sequence) != nil
 }
 
+// FindLatestChargeTime returns when the study's latest charged attempt was opened, or zero.
+func (recovery *Recovery) FindLatestChargeTime(study string) (timeUnixMs int64) {
+	group := recovery.group
+	timeUnixMs = group.readDroppedStudy(study).GetLatestChargeTimeUnixMs()
+	group.scanAttemptRecords(&pomonav1.AttemptID{Study: study}, func(encoded []byte) bool {
+		if outcome := group.decodeRecord(encoded).Outcome; outcome.ChargedCount > 0 {
+			timeUnixMs = max(timeUnixMs, outcome.OpenTimeUnixMs)
+		}
+		return true
+	})
+	return timeUnixMs
+}
+
 // ListPolicies returns the policies that the group requires.
 func (recovery *Recovery) ListPolicies() []*pomonav1.Policy {
 	return recovery.group.requiredPolicies.Policies

@@ -16,7 +16,7 @@ from pomona._patients import Indexes
 from pomona._processes import fork_lock
 from pomona._randomness import derive_round_key
 from pomona._scheduler import Report
-from pomona._study import Round, Study, StudyResult, _logger, has_secret_cohort
+from pomona._study import GroupValue, Round, Study, StudyResult, _logger, has_secret_cohort
 from pomona._weights import (
     DIGEST_PREFIX,
     check_digest,
@@ -28,7 +28,7 @@ from pomona._weights import (
 from pomona._worker import NON_FINITE_CAUSE
 
 # By token, the patient's value of each attribute of the study's `evaluation.group_by`.
-Groups = Mapping[str, Mapping[str, str]]
+Groups = Mapping[str, Mapping[str, GroupValue]]
 
 
 def check_tensors(study: Study, model: torch.nn.Module, frozen_sha256: str | None) -> None:

@@ -23,6 +23,7 @@ STUDY_VARIABLE = "POMONA_STUDY"
 _RECONNECT_DELAY_SECONDS = 0.25
 _MAX_LOG_THREAD_COUNT = 16
 EVALUATED_ROW = np.dtype([("loss", "<f4"), ("label", "<f4"), ("prediction", "<f4")])
+GroupValue = str | bool | int | float
 
 _AMBIGUOUS_TOKENS_MESSAGE = """\
 {name}[{position}] is not the value at position {position} of {name}, as in a column of a sorted or filtered pandas \
@@ -33,6 +34,26 @@ dataset and the tokens from it, or give each patient's rows by token:
     pomona.torch.train_study(study_name, model, patients, compute_loss, examples=fictitious_patients)"""
 
 _logger = logging.getLogger("pomona")
+
+
+def _index_group_values(declared_values: Sequence[str]) -> dict[object, int]:
+    """Map each declared text to its index, and also the boolean or number that it spells.
+
+    A study stores `[false, true]` and `[1, 2]` as text. A number that two texts spell, as "1.1" and "1.10", maps to -1.
+    """
+    indexes: dict[object, int] = {}
+    for index, text in enumerate(declared_values):
+        indexes[text] = index
+        with suppress(ValueError):
+            is_boolean = text.lower() in ("false", "true")
+            number = text.lower() == "true" if is_boolean else int(text) if text.isdecimal() else float(text)
+            indexes[number] = -1 if number in indexes else index
+    return indexes
+
+
+def _unwrap_scalar(value: Any) -> object:
+    """Convert a tensor or an array without dimensions, which no dictionary finds by its value."""
+    return value.item() if getattr(value, "ndim", None) == 0 else value
 
 
 @dataclass(frozen=True, slots=True, eq=False, repr=False)
@@ -162,7 +183,7 @@ class Round:
         predictions: ArrayLike = (),
         *,
         gradient_norm: float = math.nan,
-        groups: Mapping[str, str] | None = None,
+        groups: Mapping[str, GroupValue] | None = None,
     ) -> None:
         """Add one patient's loss, with a label and a prediction for each row unless the task is regression.
 
@@ -329,13 +350,13 @@ class Study:
                 (thread := threading.Thread(target=write_log, args=arguments)).start()
                 self._log_threads.append(thread)
 
-    def _encode_groups(self, groups: Sequence[Mapping[str, str]]) -> NDArray[np.int32]:
+    def _encode_groups(self, groups: Sequence[Mapping[str, GroupValue]]) -> NDArray[np.int32]:
         """Return the index of each patient's value of each attribute, or -1 if it is missing or undeclared."""
         declared = self.evaluation_groups
         encoded = np.empty((len(groups), len(declared)), np.int32)
         for column, (attribute, values) in enumerate(declared.items()):
-            indexes: dict[object, int] = {value: index for index, value in enumerate(values)}
-            encoded[:, column] = [indexes.get(patient.get(attribute), -1) for patient in groups]
+            indexes = _index_group_values(values)
+            encoded[:, column] = [indexes.get(_unwrap_scalar(patient.get(attribute)), -1) for patient in groups]
         return encoded
 
     def _open_study(self) -> Header:

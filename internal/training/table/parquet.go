@@ -93,7 +93,7 @@ func (builder *rowsBuilder) readParquetColumn(file *parquet.File, source *parque
 		if errors.Is(err, io.EOF) && rowCount == file.NumRows() {
 			return nil
 		} else if err != nil {
-			return errDamagedParquet
+			return describePageError(source)
 		}
 		for reader := page.Values(); err == nil; {
 			var count int
@@ -112,6 +112,15 @@ func (builder *rowsBuilder) readParquetColumn(file *parquet.File, source *parque
 			return errDamagedParquet
 		}
 	}
+}
+
+// describePageError explains why a page of source cannot be read. The library also refuses an INT96 page with trailing bytes.
+func describePageError(source *parquet.Column) error {
+	if source.Type().Kind() == parquet.Int96 {
+		return fmt.Errorf("column %.64q has INT96 timestamps that are damaged, or padded as fastparquet writes them: export it with INT64 timestamps",
+			source.Name())
+	}
+	return fmt.Errorf("column %.64q: %w", source.Name(), errDamagedParquet)
 }
 
 // addParquetToken takes the token's text, or its 32 bytes.

@@ -84,3 +84,16 @@ func FuzzDecodeParquet(f *testing.F) {
 		}
 	})
 }
+
+func TestUnreadableParquetPageNamesItsColumn(t *testing.T) {
+	for name, expected := range map[string]string{
+		"admitted": `column "admitted" has INT96 timestamps that are damaged, or padded as fastparquet writes them: export it with INT64 timestamps`,
+		"city":     `column "city": the Parquet file is damaged`,
+	} {
+		content := readParquetExports()["spark"]
+		file := testutil.Must(parquet.OpenFile(bytes.NewReader(content), int64(len(content))))
+		content[file.Metadata().RowGroups[0].Columns[file.Root().Column(name).Index()].MetaData.DataPageOffset] = 0xff
+		_, err := decodeBytes(newRegistration(), content)
+		testutil.RequireErrorText(t, err, expected)
+	}
+}

@@ -103,8 +103,9 @@ type restoration struct {
 
 	mutex  sync.Mutex
 	result Result
-	// decisions is by shard.
-	decisions [][]*statev1.RecoveredDecision
+	// decisions and unmergedDigests are by shard.
+	decisions       [][]*statev1.RecoveredDecision
+	unmergedDigests [][][]byte
 	// unrecordedUnitsByOrder is the cost of the rounds that plan.Bound states.
 	unrecordedUnitsByOrder []uint64
 }
@@ -114,7 +115,7 @@ func (ledger *Ledger) Restore(ctx context.Context, plan Plan) (*Result, error) {
 	shardCount := len(ledger.shards)
 	state := &restoration{
 		Ledger: ledger, plan: plan, firstSequences: make([]uint64, len(ledger.decisionGroups)), lostKeyDigests: ledger.listLostKeyDigests(),
-		suspensions: make([][]*statev1.UpdateMerge, shardCount), withdrawals: make([][]byte, shardCount),
+		suspensions: make([][]*statev1.UpdateMerge, shardCount), withdrawals: make([][]byte, shardCount), unmergedDigests: make([][][]byte, shardCount),
 		decisions: make([][]*statev1.RecoveredDecision, shardCount), unrecordedUnitsByOrder: make([]uint64, accounting.MaxOrder+1),
 		result: Result{
 			Stores:         map[sharding.GroupID]statestore.Store{},
@@ -130,6 +131,9 @@ func (ledger *Ledger) Restore(ctx context.Context, plan Plan) (*Result, error) {
 	}
 	restoreDecisionGroup := func(restored *group) error { return state.restoreDecisionGroup(ctx, restored) }
 	if err := ledger.visitGroups(ctx, ledger.decisionGroups, restoreDecisionGroup); err != nil {
+		return nil, err
+	}
+	if err := state.listUnmergedDuplicates(ctx); err != nil {
 		return nil, err
 	}
 	if err := ledger.visitGroups(ctx, ledger.shards, state.restoreShard); err != nil {
@@ -277,6 +281,40 @@ func (state *restoration) recoverDecisions(decisionGroup, shard *group) {
 	}
 }
 
+// listUnmergedDuplicates sets unmergedDigests if the plan has a bound.
+func (state *restoration) listUnmergedDuplicates(ctx context.Context) error {
+	if state.plan.Bound == (Bound{}) {
+		return nil
+	}
+	shardCount := len(state.shards)
+	personsByShard := make([][]*statev1.PersonRecord, shardCount)
+	for _, person := range state.GetCatalog().ListPersons() {
+		shard := patient.Digest(person.TokenDigests[0]).GetShard(shardCount)
+		personsByShard[shard] = append(personsByShard[shard], person)
+	}
+	return state.visitGroups(ctx, state.shards, func(kept *group) error {
+		if err := kept.openMachine(); err != nil {
+			return err
+		}
+		for _, person := range personsByShard[kept.id.GetIndex()] {
+			merge := kept.machine.StateMachine.(*budget.Shard).ReadMergeState(patient.Digest(person.TokenDigests[0]))
+			if merge.GetFinished() && int(merge.TokenCount) >= len(person.TokenDigests) {
+				continue
+			}
+			state.mutex.Lock()
+			for _, digest := range person.TokenDigests[1:] {
+				shard := patient.Digest(digest).GetShard(shardCount)
+				state.unmergedDigests[shard] = append(state.unmergedDigests[shard], digest)
+			}
+			state.mutex.Unlock()
+		}
+		if shardCount > maxOpenShardCount {
+			kept.closeMachine()
+		}
+		return nil
+	})
+}
+
 func (state *restoration) restoreShard(restored *group) error {
 	if err := restored.openMachine(); err != nil {
 		return err
@@ -284,7 +322,7 @@ func (state *restoration) restoreShard(restored *group) error {
 	index, bound, answer := restored.id.GetIndex(), state.plan.Bound, &statev1.ShardResult{}
 	command := &statev1.RestoreShard{
 		RestoreId: state.plan.RestoreID, Decisions: state.decisions[index], FirstSequences: state.firstSequences,
-		UnarchivedBillionths: state.plan.UnarchivedBillionths,
+		UnarchivedBillionths: state.plan.UnarchivedBillionths, UnmergedDigests: state.unmergedDigests[index],
 	}
 	// A ledger without a policy has no patient to charge, and no index to retire.
 	if bound != (Bound{}) && len(state.policies) > 0 {

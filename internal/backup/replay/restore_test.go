@@ -382,6 +382,33 @@ func TestMergeThatOneLogHasDeniesBothTokens(t *testing.T) {
 	}
 }
 
+// A merge finds an overlap only in spend that both tokens have.
+func TestBoundIsChargedToADuplicateOnlyIfItsMergeIsUnfinished(t *testing.T) {
+	lost := newLedger(t)
+	before := lost.getCut()
+	merge := &statev1.RecordMerge{KeptDigest: makeDigest(0, 1), DuplicateDigest: makeDigest(1, 1)}
+	for shard, suspension := range budget.ListMergeSuspensions(lost.applyToCatalog(merge).Person) {
+		lost.applyToShard(uint32(shard), suspension)
+	}
+	suspended := lost.getCut()
+	lost.applyToShard(0, &statev1.UpdateMerge{
+		TokenDigest: merge.KeptDigest, State: &statev1.MergeState{TokenCount: 2, Finished: true}, DuplicateEntries: []*statev1.SpendEntrySet{{}},
+	})
+	const boundUnits = capacityUnits/4 + shareUnits
+	for name, test := range map[string]struct {
+		keptEnd       cut
+		expectedUnits uint64
+	}{"before": {before, boundUnits}, "suspended": {suspended, boundUnits}, "finished": {lost.getCut(), 0}} {
+		restored, _ := lost.restoreWithBound(lost.getCut().replaceEnd(shardIDs[0], test.keptEnd), replay.Bound{AllowanceShare: 0.25})
+		duplicate := restored.getBalance(1, 1)
+		if keptUnits := restored.getUsedUnits(0, 1) - restored.getBalance(0, 1).ChargedPriorSpendUnits; keptUnits != boundUnits ||
+			capacityUnits-duplicate.ChargedPriorSpendUnits != test.expectedUnits || duplicate.RemainingUnits > 0 {
+			t.Errorf("%s: the kept token is charged %d and the duplicate's balance is %v, expected %d, and %d for a denied duplicate",
+				name, keptUnits, duplicate, boundUnits, test.expectedUnits)
+		}
+	}
+}
+
 func TestCatalogAdoptsThePoliciesThatOnlyOtherGroupsHave(t *testing.T) {
 	lost := newLedger(t)
 	before := lost.getCut()

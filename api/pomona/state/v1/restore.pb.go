@@ -35,9 +35,12 @@ type RestoreShard struct {
 	// The highest max_unarchived_share that may have been in force, in billionths.
 	UnarchivedBillionths uint64 `protobuf:"varint,4,opt,name=unarchived_billionths,json=unarchivedBillionths,proto3" json:"unarchived_billionths,omitempty"`
 	// Set only if a part of the archive is missing.
-	Bound         *StatedBound `protobuf:"bytes,5,opt,name=bound,proto3" json:"bound,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bound *StatedBound `protobuf:"bytes,5,opt,name=bound,proto3" json:"bound,omitempty"`
+	// With bound: the duplicates whose kept token's shard lacks the end of their
+	// merge. They are charged like any patient, and other duplicates nothing.
+	UnmergedDigests [][]byte `protobuf:"bytes,6,rep,name=unmerged_digests,json=unmergedDigests,proto3" json:"unmerged_digests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestoreShard) Reset() {
@@ -101,6 +104,13 @@ func (x *RestoreShard) GetUnarchivedBillionths() uint64 {
 func (x *RestoreShard) GetBound() *StatedBound {
 	if x != nil {
 		return x.Bound
+	}
+	return nil
+}
+
+func (x *RestoreShard) GetUnmergedDigests() [][]byte {
+	if x != nil {
+		return x.UnmergedDigests
 	}
 	return nil
 }
@@ -358,14 +368,15 @@ var File_pomona_state_v1_restore_proto protoreflect.FileDescriptor
 
 const file_pomona_state_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpomona/state/v1/restore.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\"\x81\x02\n" +
+	"\x1dpomona/state/v1/restore.proto\x12\x0fpomona.state.v1\x1a\x16pomona/v1/budget.proto\"\xac\x02\n" +
 	"\fRestoreShard\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\tR\trestoreId\x12@\n" +
 	"\tdecisions\x18\x02 \x03(\v2\".pomona.state.v1.RecoveredDecisionR\tdecisions\x12'\n" +
 	"\x0ffirst_sequences\x18\x03 \x03(\x04R\x0efirstSequences\x123\n" +
 	"\x15unarchived_billionths\x18\x04 \x01(\x04R\x14unarchivedBillionths\x122\n" +
-	"\x05bound\x18\x05 \x01(\v2\x1c.pomona.state.v1.StatedBoundR\x05bound\"\xa9\x01\n" +
+	"\x05bound\x18\x05 \x01(\v2\x1c.pomona.state.v1.StatedBoundR\x05bound\x12)\n" +
+	"\x10unmerged_digests\x18\x06 \x03(\fR\x0funmergedDigests\"\xa9\x01\n" +
 	"\x11RecoveredDecision\x12%\n" +
 	"\x0edecision_group\x18\x01 \x01(\rR\rdecisionGroup\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +

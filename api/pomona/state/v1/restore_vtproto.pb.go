@@ -50,6 +50,15 @@ func (m *RestoreShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnmergedDigests) > 0 {
+		for iNdEx := len(m.UnmergedDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnmergedDigests[iNdEx])
+			copy(dAtA[i:], m.UnmergedDigests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnmergedDigests[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.Bound != nil {
 		size, err := m.Bound.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -389,6 +398,12 @@ func (m *RestoreShard) SizeVT() (n int) {
 		l = m.Bound.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.UnmergedDigests) > 0 {
+		for _, b := range m.UnmergedDigests {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -716,6 +731,38 @@ func (m *RestoreShard) UnmarshalVT(dAtA []byte) error {
 			if err := m.Bound.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmergedDigests", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnmergedDigests = append(m.UnmergedDigests, make([]byte, postIndex-iNdEx))
+			copy(m.UnmergedDigests[len(m.UnmergedDigests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

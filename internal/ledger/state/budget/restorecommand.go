@@ -73,9 +73,16 @@ func (shard *Shard) restoreShard(command *statev1.RestoreShard) *statev1.ShardRe
 			shard.migratePriorSpend()
 		}
 	}
+	// A duplicate has been denied since an archived command, so it has no unarchived hold. But the kept token's bound may stand
+	// for releases that had both, and a merge finds that overlap only in spend that both tokens have.
+	exempt := shard.duplicates.Clone()
+	for _, digest := range command.UnmergedDigests {
+		if index, rejection := shard.findOnePatient(digest, ""); rejection == nil {
+			exempt.Remove(index)
+		}
+	}
 	for slot := range shard.iteratePatientSlots {
-		// A duplicate has been denied since an archived command, so it has no unarchived hold.
-		if index := patient.MakeIndex(shard.id, slot); !shard.duplicates.Contains(index) {
+		if index := patient.MakeIndex(shard.id, slot); !exempt.Contains(index) {
 			// The charge takes from the balance, and may displace prior spend.
 			availableUnits := shard.readBalance(index) + shard.priorSpendUnits[slot]
 			chargePatient(slot, unitsByPolicy[shard.policyIDs[slot]])

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"encoding/hex"
 	"io/fs"
 	"maps"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"github.com/pomona-consortium/pomona/client"
 	"github.com/pomona-consortium/pomona/internal/archive"
 	"github.com/pomona-consortium/pomona/internal/ledger/archiver"
+	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster"
 	"github.com/pomona-consortium/pomona/internal/tools/localcluster/clustertest"
 	"github.com/pomona-consortium/pomona/internal/verify/testutil"
@@ -135,6 +137,15 @@ func TestRehearsalChangesNothingInProduction(t *testing.T) {
 		rehearsal.restoreNodes(rehearsal.LedgerNodes, "--repository", directory)
 		if units := rehearsal.getBudget(tokens[0]).CommittedUnits; units != 5+shareUnits {
 			t.Errorf("committed_units is %d in the rehearsal, expected 5 and the share", units)
+		}
+		testutil.Must(rehearsal.runCommand("admin", "project", "list"))
+		testutil.Must(rehearsal.runCommand("auditor", "patients", "prior-spend", "review"))
+		testutil.Must(rehearsal.runCommand("auditor", "patients", "prior-spend", "show", hex.EncodeToString(tokens[0][:])))
+		// These answers are the handlers', so the calls were not refused.
+		_, projectErr := rehearsal.operator.GetProject(ctx, &pomonav1.GetProjectRequest{Name: "absent"})
+		_, receiptErr := rehearsal.operator.GetReceipt(ctx, &pomonav1.GetReceiptRequest{Study: "absent", Version: 1})
+		if apierror.GetReason(projectErr) != apierror.NotFound || apierror.GetReason(receiptErr) != apierror.NotFound {
+			t.Errorf("the errors are %v and %v, expected that neither the project nor the study is found", projectErr, receiptErr)
 		}
 		shortCtx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()

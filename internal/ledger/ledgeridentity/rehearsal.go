@@ -34,7 +34,11 @@ func checkRehearsalCall(request *http.Request, responseHeader http.Header) error
 			pomonav1connect.LedgerServiceGetBudgetProcedure,
 			pomonav1connect.LedgerServiceListBudgetsProcedure,
 			pomonav1connect.LedgerServiceGetAllowanceHistogramProcedure,
+			pomonav1connect.LedgerServiceGetPriorSpendProcedure,
+			pomonav1connect.LedgerServiceListPriorSpendReviewsProcedure,
 			pomonav1connect.LedgerServiceGetTransactionProcedure,
+			pomonav1connect.LedgerServiceListProjectsProcedure,
+			pomonav1connect.LedgerServiceGetProjectProcedure,
 			pomonav1connect.LedgerServiceGetStudyProcedure,
 			pomonav1connect.LedgerServiceGetBundleProcedure,
 			pomonav1connect.LedgerServiceListStudiesProcedure,
@@ -42,6 +46,7 @@ func checkRehearsalCall(request *http.Request, responseHeader http.Header) error
 			pomonav1connect.LedgerServiceGetModelProcedure,
 			pomonav1connect.LedgerServiceListModelsProcedure,
 			pomonav1connect.LedgerServiceBatchReadsProcedure,
+			pomonav1connect.LedgerServiceGetReceiptProcedure,
 			pomonav1connect.LedgerServiceListAuditRecordsProcedure,
 			pomonav1connect.LedgerServiceListAccessRecordsProcedure:
 			return nil

@@ -245,7 +245,8 @@ func (origin *Origin) replayEpoch(ctx context.Context, view *epochView, load rep
 		view.comparePlacement(knownPlacement{Placement: placed, epoch: view.Epoch, source: "the archived catalog"})
 	}
 	coverage := source.GetCoverage()
-	replayed := &replayedEpoch{ledger, source, slices.Concat(view.listFailures(), view.missing, coverage.Missing, origin.compareMarks(view, coverage))}
+	replayed := &replayedEpoch{ledger, source,
+		slices.Concat(view.listFailures(), view.missing, coverage.Missing, origin.compareMarks(view, coverage), ledger.ListErasedHolds())}
 	// Pruning keeps the newest segment, also of an idle ledger.
 	hasSegments, err := view.HasSegments(ctx)
 	if !hasSegments && coverage.HasRun && len(coverage.Missing) == 0 {

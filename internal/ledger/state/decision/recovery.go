@@ -138,6 +138,24 @@ func (recovery *Recovery) BoundRoundDecision(earlier *Recovery, shard uint32, se
 	return decision
 }
 
+// ListDroppedCharges returns each decision with a cost, from position on in the shard's queue, whose audit or access record has been
+// dropped. Only version 4 dropped records before every shard had confirmed them. It must precede the RestoreGroup command.
+func (recovery *Recovery) ListDroppedCharges(shard uint32, position uint64) (charges []*statev1.ShardDecision) {
+	group, queue := recovery.group, &recovery.group.queues[shard]
+	for offset, decision := range queue.decisions {
+		if queue.cursor+uint64(offset) < position || len(decision.CostUnits) == 0 {
+			continue
+		}
+		var access statev1.TransactionAccessRecord
+		encoded, found := group.store.Get(makeAccessKey(decision.Sequence))
+		if decision.Sequence < group.sealed.DroppedSequence ||
+			found && access.UnmarshalVT(encoded) == nil && access.HistoryPosition < group.sealed.DroppedPosition {
+			charges = append(charges, decision)
+		}
+	}
+	return charges
+}
+
 // HasDecisionsFrom reports whether the replay has seen every decision from position on in the shard's queue. If not, the
 // group's snapshot was taken after the shard had confirmed more than its archived log has.
 func (recovery *Recovery) HasDecisionsFrom(shard uint32, position uint64) bool {

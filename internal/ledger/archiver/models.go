@@ -50,12 +50,23 @@ func (archiver *Archiver) listLatestModels(id sharding.GroupID) (models []decisi
 	return models
 }
 
-// writeLatestModels archives the last model of a study that is not running at once.
+// isModelDue reports whether a study's latest version, which follows written, must be archived now. A restore continues from a
+// pinned version, whose own object lacks the optimizer state, so neither that nor the last model of a study waits for modelInterval.
+func isModelDue(latest decision.LatestModel, isPinned bool, written writtenModel) bool {
+	return isPinned || !latest.IsRunning || time.Since(written.writeTime) >= modelInterval
+}
+
+// writeLatestModels archives each of models that is due.
 func (writer *modelWriter) writeLatestModels(ctx context.Context, models []decision.LatestModel) {
 	for _, latest := range models {
 		// The log has version 0.
 		written, isKnown := writer.writtenByStudy[latest.Study]
-		if latest.Version == written.version || latest.IsRunning && time.Since(written.writeTime) < modelInterval {
+		if latest.Version == written.version {
+			continue
+		}
+		// The error is that of a stopped replica.
+		pinnedVersions, _ := writer.listPinnedVersions(writer.groups[writer.id], latest.Study, latest.Version-1)
+		if !isModelDue(latest, len(pinnedVersions) > 0, written) {
 			continue
 		}
 		locations, working := writer.listWorkingLocations()

@@ -203,3 +203,39 @@ func TestReadModelSplitsALargeVersion(t *testing.T) {
 			isLastByPart, len(weights), len(optimizerState))
 	}
 }
+
+// This test shows an open bug, and is expected to fail: a restore continues from the newest readable version, and the archive's
+// object of a pinned version has no optimizer state.
+func TestRestoreFromAnEarlierPinnedVersionKeepsTheOptimizer(t *testing.T) {
+	const pinnedVersion = 3
+	readModel := func(study *steppedStudy, version *uint64) (model *statev1.ArchivedModel) {
+		testutil.RequireNoError(t, ReadModel(testStudy, version, func(read func(*Group)) error {
+			read(study.Group)
+			return nil
+		}, func(part *statev1.ArchivedModel, _ bool) error {
+			model = part
+			return nil
+		}))
+		return model
+	}
+	lost, restored := newSteppedStudy(t, 5000), newSteppedStudy(t, 5000)
+	// The snapshot has versions up to 2, and the log ends with version 4.
+	for version := 2; version <= 4; version++ {
+		lost.mustApply(lost.makeNextRelease(false))
+		restored.omitsData = version > 2
+		restored.mustApply(restored.makeNextRelease(false))
+	}
+	pinned := readModel(lost, new(uint64(pinnedVersion)))
+	restore := restored.StartRecovery(func(uint32) uint64 { return 0 }).RecoverModels(testStudy, func(version uint64) (weights, optimizerState []byte) {
+		if version != pinnedVersion {
+			return nil, nil
+		}
+		return pinned.Weights, pinned.OptimizerState
+	}, func(command *statev1.DecisionCommand) { restored.Apply(protocodec.MustMarshal(command)) })
+	restored.mustApply(&statev1.RestoreGroup{RestoreId: "r", FirstSequence: 1000, Studies: []*statev1.StudyRestore{restore}})
+	latest := readModel(restored, nil)
+	if latest.Metadata.Version != pinnedVersion || len(lost.versions[pinnedVersion].OptimizerState) == 0 {
+		t.Fatalf("the study continues from version %d, expected version %d, which had an optimizer state", latest.Metadata.Version, pinnedVersion)
+	}
+	testutil.ExpectFailure(t, len(latest.OptimizerState) == 0, "the optimizer state has %d bytes, expected that of version %d", len(latest.OptimizerState), pinnedVersion)
+}

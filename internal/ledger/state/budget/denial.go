@@ -1,6 +1,8 @@
 package budget
 
 import (
+	"slices"
+
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
 	"github.com/pomona-consortium/pomona/internal/net/apierror"
 	"github.com/pomona-consortium/pomona/internal/patient"
@@ -21,6 +23,14 @@ func (shard *Shard) listBelowFloor(added *hold) (denied []patient.Index) {
 		}
 	}
 	return denied
+}
+
+// omitDuplicates returns those of denied who lack allowance. A duplicate's person takes part through the kept token.
+func (shard *Shard) omitDuplicates(denied []patient.Index) []patient.Index {
+	if shard.duplicates.IsEmpty() || !shard.hasFifthVersion() {
+		return denied
+	}
+	return slices.DeleteFunc(slices.Clone(denied), shard.duplicates.Contains)
 }
 
 // samplesPerCohort bounds the patients whose holds one Reserve looks up. A round of 3 million patients can deny 100,000 while

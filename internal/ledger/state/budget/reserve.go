@@ -95,9 +95,10 @@ func (shard *Shard) addHold(command *statev1.Reserve) (*hold, *statev1.ShardResu
 	}
 	denied := shard.debitHold(added)
 	if command.FloorUnits, command.FloorBillionths = nil, nil; command.CountsExhausted {
-		command.ExhaustedCount = shard.countExhausted(denied, named.CountMembers(), command.CostUnits)
+		lacking := shard.omitDuplicates(denied)
+		command.ExhaustedCount = shard.countExhausted(lacking, named.CountMembers(), command.CostUnits)
 		if shard.hasFifthVersion() {
-			command.HeldCount = uint64(len(denied)) - command.ExhaustedCount
+			command.HeldCount = uint64(len(lacking)) - command.ExhaustedCount
 			command.ExhaustedCount += shard.countAwaitingPatients(excluded)
 		}
 	}

@@ -107,6 +107,23 @@ func TestUnrestatedPatientsCountAsExhausted(t *testing.T) {
 	}
 }
 
+// Patient 0 is a duplicate, and patient 1 has spent the whole allowance.
+func TestDuplicateCountsAsExhaustedOnlyBeforeFifthVersion(t *testing.T) {
+	for version, expectedCount := range map[uint32]uint64{clusterversion.Fourth: 2, clusterversion.Fifth: 1} {
+		shard := newTestShard(t, 0)
+		shard.raiseVersion(version)
+		shard.mustApply(makeEnroll("north", testPolicy, []int{0, 1, 2}, []uint64{0, testPolicy.CapacityUnits, 0}))
+		person := &statev1.PersonRecord{TokenDigests: [][]byte{makeDigests([]int{9}), makeDigests([]int{0})}}
+		shard.mustApply(&statev1.ShardCommand{Operation: &statev1.ShardCommand_UpdateMerge{UpdateMerge: ListMergeSuspensions(person)[1]}})
+		command := makeReserve(0, 1, makeSet(0, 1, 2))
+		command.GetReserve().CountsExhausted = true
+		if result := shard.mustApply(command); result.ExhaustedCount != expectedCount || result.HeldCount != 0 {
+			t.Errorf("the result at version %d is {%v}, expected %d exhausted patients and no held one", version, result, expectedCount)
+		}
+		shard.expectRemaining(0, 0, testPolicy.CapacityUnits-1)
+	}
+}
+
 func TestPatientOfARestoredGapAwaitsNoRestatement(t *testing.T) {
 	// Patient 0 is north's and patient 1 the operator's, at version 1. A restore of a backup of version 3 enrolls patient 2.
 	shard := newTestShard(t, 1)

@@ -54,6 +54,7 @@ Two more were repaired: admission's tests of short stalls count refused rounds a
 | --- | --- |
 | Admission's count of refused rounds | As strict as in version 4: any refusal counts, also one that a retry in the slot overcame |
 | The order of `TestAdviceCoversTheHeapThatExistedBefore` | Stricter, and the other two tests are unchanged. It relies on the order of the file, so `-shuffle` or a second run in one process can hide a defect, but cannot fail it. |
+| The helper that `TestRestatementAtEachStepOfAMergeGivesOneTotal` now shares | As strict: the same rows and orders |
 | Acceptance: reads of audit heads | Repaired. They name an added group only from the start of `add-groups`. |
 | Acceptance: the rows of the tables' patients are not recorded | They are new patients. The exit code of `patients reconcile` and the check of statistics cover them. |
 | Acceptance: `MaxDeniedFraction(1)`, cluster version 5, a second approval, uploads of under 16 bits | As strict. The first is the library's earlier default, and the others are still exact comparisons. |

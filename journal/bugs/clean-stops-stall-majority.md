@@ -47,4 +47,4 @@ It was not built. It needs a new record on disk with a sync at each start, a new
 The model omits terms, absences, witnesses and the order of messages, and the first two rules that seemed safe already failed in it. The wait that it would end follows a planned stop, when an operator
 is present, loses nothing, and ends with the command that `status` names.
 
-`TestTwoOfThreeNodesResumeAfterCleanStopsInAnyOrder` is the expected failure. The stop of all nodes together has no test.
+`TestTwoOfThreeNodesResumeAfterCleanStopsInAnyOrder` and `TestMajorityResumesAfterACleanStopOfAllNodes` are the expected failures.

@@ -125,3 +125,20 @@ func TestTwoOfThreeNodesResumeAfterCleanStopsInAnyOrder(t *testing.T) {
 		scriptedFault{8 * time.Second, func(simulation *Simulation, _ time.Duration) { simulation.getNode(2).stopCleanly(4 * time.Second) }},
 		scriptedFault{10 * time.Second, func(simulation *Simulation, _ time.Duration) { simulation.getNode(1).stopCleanly(time.Second) }})
 }
+
+// This test shows an open bug, and is expected to fail: no witness outlasts a stop of all nodes.
+func TestMajorityResumesAfterACleanStopOfAllNodes(t *testing.T) {
+	stopAllNodes := func(isLastNodeRestarted bool) scriptedFault {
+		return scriptedFault{0, func(simulation *Simulation, remainingTime time.Duration) {
+			const downtime = 4 * time.Second
+			if isLastNodeRestarted {
+				remainingTime = downtime
+			}
+			simulation.getNode(1).stopCleanly(downtime)
+			simulation.getNode(2).stopCleanly(downtime)
+			simulation.getNode(3).stopCleanly(remainingTime)
+		}}
+	}
+	requireResumption(t, 3, stopAllNodes(true))
+	expectStall(t, 3, stopAllNodes(false))
+}

@@ -47,13 +47,15 @@ def _index_group_values(declared_values: Sequence[str]) -> dict[object, int]:
         with suppress(ValueError):
             is_boolean = text.lower() in ("false", "true")
             number = text.lower() == "true" if is_boolean else int(text) if text.isdecimal() else float(text)
-            indexes[number] = -1 if number in indexes else index
+            # A float32 of 0.1 widens to another number. It represents no large integer exactly.
+            for key in {number, float(np.float32(number)) if abs(number) < 2**24 else number}:
+                indexes[key] = -1 if key in indexes else index
     return indexes
 
 
 def _unwrap_scalar(value: Any) -> object:
-    """Convert a tensor or an array without dimensions, which no dictionary finds by its value."""
-    return value.item() if getattr(value, "ndim", None) == 0 else value
+    """Convert a tensor or an array of one element, which no dictionary finds by its value."""
+    return value.item() if hasattr(value, "item") and math.prod(getattr(value, "shape", ())) == 1 else value
 
 
 @dataclass(frozen=True, slots=True, eq=False, repr=False)

@@ -34,7 +34,8 @@ type location struct {
 	sweepTime      time.Time
 	temporaryNames []string
 	calls          archive.CallTracker
-	peerProbe      exclusiveProbe
+	// probeCalls has the probes for peers, which must not delay this node's own writes.
+	probeCalls archive.CallTracker
 
 	// Archiver.mutex guards the fields below.
 	state archive.LocationState

@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/pomona-consortium/pomona/internal/archive"
@@ -31,15 +30,20 @@ func (archiver *Archiver) probeForPeers(ctx context.Context) {
 // probeLocations reports whether any working location stores sizeBytes. The first one that does ends the others' probes.
 // A write that is as slow as the peer's does not count, or the leaders would circle while the archive is slow for every node.
 func (archiver *Archiver) probeLocations(ctx context.Context, sizeBytes int) bool {
-	ctx, cancel := context.WithTimeout(ctx, archive.ComputeProbeTimeout(sizeBytes))
+	timeout := archive.ComputeProbeTimeout(sizeBytes)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	locations, _ := archiver.listWorkingLocations()
 	results := make(chan bool, len(locations))
 	for _, location := range locations {
-		location.peerProbe.startProbe(results, func() bool {
-			return archiver.checkLocation(ctx, location, location.Location) == nil &&
-				location.ProbeWrite(ctx, archiver.configuration.Ledger.NodeID, sizeBytes) == nil
-		})
+		go func() {
+			results <- location.probeCalls.RunCall(ctx, location.Name, timeout, func(ctx context.Context) error {
+				if err := archiver.checkLocation(ctx, location, location.Location); err != nil {
+					return err
+				}
+				return location.ProbeWrite(ctx, archiver.configuration.Ledger.NodeID, sizeBytes)
+			}) == nil
+		}()
 	}
 	for range locations {
 		select {
@@ -52,20 +56,4 @@ func (archiver *Archiver) probeLocations(ctx context.Context, sizeBytes int) boo
 		}
 	}
 	return false
-}
-
-// exclusiveProbe holds at most one thread in a location whose calls ignore their context, as on a hung mount.
-type exclusiveProbe struct{ isRunning atomic.Bool }
-
-// startProbe sends the result of run, or false at once if an earlier probe has not returned. results must have room for it.
-func (probe *exclusiveProbe) startProbe(results chan<- bool, run func() bool) {
-	if probe.isRunning.Swap(true) {
-		results <- false
-		return
-	}
-	go func() {
-		isWritten := run()
-		probe.isRunning.Store(false)
-		results <- isWritten
-	}()
 }

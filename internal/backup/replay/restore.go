@@ -219,7 +219,7 @@ func (state *restoration) restoreDecisionGroup(ctx context.Context, restored *gr
 			}
 			return weights, optimizerState
 		}, apply)
-		if err := state.boundUnrecordedRounds(study, recovery.FindLatestChargeTime(study.Name), studyRestore); err != nil {
+		if err := state.boundUnrecordedRounds(restored, study, studyRestore); err != nil {
 			return err
 		}
 		command.Studies = append(command.Studies, studyRestore)
@@ -298,11 +298,9 @@ func (state *restoration) listUnmergedDuplicates(ctx context.Context) error {
 		}
 		for _, person := range personsByShard[kept.id.GetIndex()] {
 			merge := kept.machine.StateMachine.(*budget.Shard).ReadMergeState(patient.Digest(person.TokenDigests[0]))
-			if merge.GetFinished() && int(merge.TokenCount) >= len(person.TokenDigests) {
-				continue
-			}
 			state.mutex.Lock()
-			for _, digest := range person.TokenDigests[1:] {
+			// The tokens that this shard has suspended together share no release that its log lacks.
+			for _, digest := range person.TokenDigests[min(max(1, int(merge.GetTokenCount())), len(person.TokenDigests)):] {
 				shard := patient.Digest(digest).GetShard(shardCount)
 				state.unmergedDigests[shard] = append(state.unmergedDigests[shard], digest)
 			}

@@ -383,7 +383,7 @@ func TestMergeThatOneLogHasDeniesBothTokens(t *testing.T) {
 }
 
 // A merge finds an overlap only in spend that both tokens have.
-func TestBoundIsChargedToADuplicateOnlyIfItsMergeIsUnfinished(t *testing.T) {
+func TestBoundIsChargedToADuplicateOnlyIfTheKeptShardLacksItsMerge(t *testing.T) {
 	lost := newLedger(t)
 	before := lost.getCut()
 	merge := &statev1.RecordMerge{KeptDigest: makeDigest(0, 1), DuplicateDigest: makeDigest(1, 1)}
@@ -398,7 +398,7 @@ func TestBoundIsChargedToADuplicateOnlyIfItsMergeIsUnfinished(t *testing.T) {
 	for name, test := range map[string]struct {
 		keptEnd       cut
 		expectedUnits uint64
-	}{"before": {before, boundUnits}, "suspended": {suspended, boundUnits}, "finished": {lost.getCut(), 0}} {
+	}{"before": {before, boundUnits}, "suspended": {suspended, 0}, "finished": {lost.getCut(), 0}} {
 		restored, _ := lost.restoreWithBound(lost.getCut().replaceEnd(shardIDs[0], test.keptEnd), replay.Bound{AllowanceShare: 0.25})
 		duplicate := restored.getBalance(1, 1)
 		if keptUnits := restored.getUsedUnits(0, 1) - restored.getBalance(0, 1).ChargedPriorSpendUnits; keptUnits != boundUnits ||

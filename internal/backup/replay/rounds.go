@@ -18,7 +18,7 @@ const holdDelayMargin = 5 * time.Minute
 
 // boundUnrecordedRounds sets the rounds that the study skips, and adds the cost of those that a shard may lack. The study is
 // as its decision group's log has it, which can end before or after a shard's.
-func (state *restoration) boundUnrecordedRounds(study *pomonav1.Study, latestChargeUnixMs int64, studyRestore *statev1.StudyRestore) error {
+func (state *restoration) boundUnrecordedRounds(decisionGroup *group, study *pomonav1.Study, studyRestore *statev1.StudyRestore) error {
 	boundCount := min(state.plan.Bound.RoundCount, studyspec.MaxRoundCount)
 	if boundCount == 0 {
 		return nil
@@ -30,8 +30,15 @@ func (state *restoration) boundUnrecordedRounds(study *pomonav1.Study, latestCha
 	}
 	// A paused study may have been resumed in the missing part.
 	mayContinue := study.State == pomonav1.StudyState_STUDY_STATE_RUNNING || study.State == pomonav1.StudyState_STUDY_STATE_PAUSED
-	mayLackHolds := latestChargeUnixMs+(fields.UploadTimeout.AsDuration()+holdDelayMargin).Milliseconds() >= state.plan.EarliestShardEndUnixMs
-	if !mayContinue && !mayLackHolds {
+	// A round that a shard lacks is one of its unsettled decisions, and did not open long before its log ends.
+	var unsettledCount uint64
+	for _, shard := range state.shards {
+		position := shard.queuePositions[decisionGroup.id.GetIndex()].Load()
+		unsettledCount = max(unsettledCount, decisionGroup.recovery.CountDecisionsFrom(shard.id.GetIndex(), position))
+	}
+	sinceUnixMs := state.plan.EarliestShardEndUnixMs - (fields.UploadTimeout.AsDuration() + holdDelayMargin).Milliseconds()
+	recentRound := decisionGroup.recovery.FindFirstRecentRound(study.Name, sinceUnixMs, unsettledCount)
+	if !mayContinue && recentRound > study.CurrentRound {
 		return nil
 	}
 	spec, err := studyspec.Parse(study.Spec)
@@ -46,9 +53,7 @@ func (state *restoration) boundUnrecordedRounds(study *pomonav1.Study, latestCha
 		// An attempt opens before its holds, and its retry can have other patients.
 		nextRound, chargedCount = nextRound+1, chargedCount+1
 	}
-	if mayLackHolds {
-		firstRound -= min(boundCount, firstRound-1)
-	}
+	firstRound -= min(boundCount, firstRound-min(recentRound, firstRound))
 	lastRound := min(nextRound-1, spec.GetRoundCount())
 	if mayContinue {
 		lastRound = min(nextRound-1+boundCount, spec.GetRoundCount())

@@ -27,7 +27,9 @@ func TestStatedRoundsCoverWhatAShardLacks(t *testing.T) {
 		t.Fatalf("the costs are %d and %d, expected a costlier evaluation", trainingUnits, evaluationUnits)
 	}
 	for name, test := range map[string]struct {
-		releasedCount, boundCount           uint64
+		releasedCount, boundCount uint64
+		// Shard 0 lacks the last lackedCount rounds.
+		lackedCount                         uint64
 		isOpen                              bool
 		shardEnd                            time.Duration
 		expectedUnits, expectedSkippedCount uint64
@@ -36,23 +38,25 @@ func TestStatedRoundsCoverWhatAShardLacks(t *testing.T) {
 		"open evaluation":         {releasedCount: 2, isOpen: true, boundCount: 9, shardEnd: time.Hour, expectedUnits: evaluationUnits + trainingUnits, expectedSkippedCount: 2},
 		"open last round":         {releasedCount: 3, isOpen: true, boundCount: 9, shardEnd: time.Hour, expectedUnits: trainingUnits, expectedSkippedCount: 1},
 		"open round without gap":  {releasedCount: 3, isOpen: true, expectedSkippedCount: 1},
-		"evaluation after shard":  {releasedCount: 3, boundCount: 1, expectedUnits: evaluationUnits, expectedSkippedCount: 1},
-		"completion after shard":  {releasedCount: 4, boundCount: 9, expectedUnits: evaluationUnits + 3*trainingUnits},
-		"completion before shard": {releasedCount: 4, boundCount: 9, shardEnd: time.Hour},
+		"evaluation after shard":  {releasedCount: 3, lackedCount: 1, boundCount: 1, expectedUnits: evaluationUnits, expectedSkippedCount: 1},
+		"completion after shard":  {releasedCount: 4, lackedCount: 4, boundCount: 9, expectedUnits: evaluationUnits + 3*trainingUnits},
+		"last round after shard":  {releasedCount: 4, lackedCount: 1, boundCount: 9, expectedUnits: trainingUnits},
+		"settled completion":      {releasedCount: 4, boundCount: 9},
+		"settled rounds":          {releasedCount: 3, boundCount: 9, expectedUnits: trainingUnits, expectedSkippedCount: 1},
+		"completion before shard": {releasedCount: 4, lackedCount: 4, boundCount: 9, shardEnd: time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			lost := newLedgerWithStudy(t, encoded, spec.RoundCount)
-			enrolled := lost.getCut()
+			cuts := []cut{lost.getCut()}
 			for range test.releasedCount {
 				lost.runRound()
+				cuts = append(cuts, lost.getCut())
 			}
 			if test.isOpen {
 				lost.openAttempt()
 			}
-			lengths := lost.getCut()
-			if lost.shardEndUnixMs = test.shardEnd.Milliseconds(); test.shardEnd == 0 {
-				lengths = lengths.replaceEnd(shardIDs[0], enrolled)
-			}
+			lengths := lost.getCut().replaceEnd(shardIDs[0], cuts[test.releasedCount-test.lackedCount])
+			lost.shardEndUnixMs = test.shardEnd.Milliseconds()
 			restored, summary := lost.restoreWithBound(lengths, replay.Bound{RoundCount: test.boundCount})
 			if units := restored.getUsedUnits(0, 1) - shareUnits; units != test.expectedUnits || summary.SkippedRoundCount != test.expectedSkippedCount {
 				t.Errorf("the restore charges %d units and skips %d rounds, expected %d and %d", units, summary.SkippedRoundCount, test.expectedUnits, test.expectedSkippedCount)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	statev1 "github.com/pomona-consortium/pomona/api/pomona/state/v1"
@@ -173,17 +174,28 @@ func (recovery *Recovery) IsUnopened(sequence uint64) bool {
 	return sequence >= recovery.group.nextSequence || recovery.group.findGrant(sequence) != nil
 }
 
-// FindLatestChargeTime returns when the study's latest charged attempt was opened, or zero.
-func (recovery *Recovery) FindLatestChargeTime(study string) (timeUnixMs int64) {
+// CountDecisionsFrom returns how many decisions the shard's queue has had from position on.
+func (recovery *Recovery) CountDecisionsFrom(shard uint32, position uint64) uint64 {
+	return max(recovery.group.queues[shard].getEnd(), position) - position
+}
+
+// FindFirstRecentRound returns at most the first of the study's last maxCount charged rounds that opened at or after sinceUnixMs.
+// It returns math.MaxUint64 if there is none.
+func (recovery *Recovery) FindFirstRecentRound(study string, sinceUnixMs int64, maxCount uint64) uint64 {
 	group := recovery.group
-	timeUnixMs = group.readDroppedStudy(study).GetLatestChargeTimeUnixMs()
+	var rounds []uint64
+	if dropped := group.readDroppedStudy(study); dropped != nil && dropped.LatestChargeTimeUnixMs >= sinceUnixMs {
+		// This stands for every dropped round.
+		rounds = append(rounds, 1)
+	}
 	group.scanAttemptRecords(&pomonav1.AttemptID{Study: study}, func(encoded []byte) bool {
-		if outcome := group.decodeRecord(encoded).Outcome; outcome.ChargedCount > 0 {
-			timeUnixMs = max(timeUnixMs, outcome.OpenTimeUnixMs)
+		if outcome := group.decodeRecord(encoded).Outcome; outcome.ChargedCount > 0 && outcome.OpenTimeUnixMs >= sinceUnixMs {
+			rounds = append(rounds, outcome.GetAttempt().GetRound())
 		}
 		return true
 	})
-	return timeUnixMs
+	count := int(min(maxCount, uint64(len(rounds))))
+	return append(rounds, math.MaxUint64)[len(rounds)-count]
 }
 
 // ListPolicies returns the policies that the group requires.

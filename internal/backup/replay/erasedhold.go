@@ -11,14 +11,14 @@ import (
 // ListErasedHolds describes each committed transaction whose hold version 4 has erased on a shard, and which [Ledger.Restore]
 // therefore does not charge. It must precede that call.
 //
-// A shard also lacks a hold that its archived log ends before, which the restore's share covers. Such a transaction is from the
-// last seconds, whereas version 4 erased a hold only after it had dropped the transaction's record.
+// A shard also lacks a hold that its archived log ends before, which the restore's share covers. Version 4 erased a hold
+// only after it had dropped the transaction's record, and only for a later transaction, which the shard has therefore seen.
 func (ledger *Ledger) ListErasedHolds() (erased []error) {
 	for _, decisionGroup := range ledger.decisionGroups {
 		index := decisionGroup.id.GetIndex()
 		for _, shard := range ledger.shards {
 			for _, charge := range decisionGroup.recovery.ListDroppedCharges(shard.id.GetIndex(), shard.queuePositions[index].Load()) {
-				if slices.ContainsFunc(shard.references.Holds, func(id *statev1.HoldID) bool {
+				if charge.Sequence >= shard.references.NextSequences[index] || slices.ContainsFunc(shard.references.Holds, func(id *statev1.HoldID) bool {
 					return id.GetDecisionGroup() == index && id.GetSequence() == charge.Sequence
 				}) {
 					continue

@@ -53,6 +53,7 @@ func TestReplayListsOnlyAHoldThatWasErased(t *testing.T) {
 
 		for name, lengths := range map[string]cut{
 			"a shard's log ends before the hold": committed.replaceEnd(shardIDs[1], beforeOpening),
+			"and the record is dropped since":    dropped.replaceEnd(shardIDs[1], beforeOpening),
 			"both shards have the hold":          dropped,
 			"a settlement is not confirmed":      dropped.replaceEnd(shardIDs[0], lost.getCut()),
 		} {

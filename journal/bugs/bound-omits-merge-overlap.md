@@ -5,13 +5,14 @@ With true bounds, the repeated merge charged 0.302.
 
 **Cause.** A restore charges nothing to a duplicate, which has been denied since its merge began. The kept token's lost rounds had become a bound without a study, and the duplicate had no such spend. So the merge saw no release that could have had both.
 
-**Fix.** With a bound, the restore names the duplicates whose kept token's shard lacks the start of the merge, and they are charged like any patient. The result is that of two shards from the older backup:
+**Fix.** With a bound, the restore names the duplicates of each person of whose merge some shard lacks the start, and they are charged like any patient. The result is that of two shards from the older backup:
 the person is exhausted, unless the operator passes `--assume-unsampled`.
 
 **What failed.** The first version named the duplicates of every unfinished merge. A second model tester showed that this exhausted a person whose tokens were all suspended before the backup.
+The second looked only at the kept token's shard. A third model tester took one duplicate of three tokens from an older backup: the repeated merge with `--assume-unsampled` gave 0.199 for a true 0.224.
 
 **Rejected.** Charging every duplicate makes a repeated merge of any earlier person count the bound twice. A rule in the merge cannot tell this duplicate from one that was enrolled after the restore.
 
 **Cost.** With over 64 shards, such a restore opens each shard once more.
 
-Test: `TestBoundIsChargedToADuplicateOnlyIfTheKeptShardLacksItsMerge`.
+Tests: `TestBoundIsChargedToADuplicateOnlyIfAShardLacksItsMerge` and `TestBoundIsChargedToADuplicateIfAnotherOnesShardLacksTheMerge`.

@@ -281,36 +281,47 @@ func (state *restoration) recoverDecisions(decisionGroup, shard *group) {
 	}
 }
 
-// listUnmergedDuplicates sets unmergedDigests if the plan has a bound.
+// listUnmergedDuplicates sets unmergedDigests if the plan has a bound. A shard that has suspended a token lacks none of its
+// releases. If any shard of a person has not, the bound may stand for releases that had each of the other tokens.
 func (state *restoration) listUnmergedDuplicates(ctx context.Context) error {
 	if state.plan.Bound == (Bound{}) {
 		return nil
 	}
-	shardCount := len(state.shards)
-	personsByShard := make([][]*statev1.PersonRecord, shardCount)
-	for _, person := range state.GetCatalog().ListPersons() {
-		shard := patient.Digest(person.TokenDigests[0]).GetShard(shardCount)
-		personsByShard[shard] = append(personsByShard[shard], person)
-	}
-	return state.visitGroups(ctx, state.shards, func(kept *group) error {
-		if err := kept.openMachine(); err != nil {
+	shardCount, isUnmergedByKept := len(state.shards), map[patient.Digest]bool{}
+	err := state.visitGroups(ctx, state.shards, func(restored *group) error {
+		if err := restored.openMachine(); err != nil {
 			return err
 		}
-		for _, person := range personsByShard[kept.id.GetIndex()] {
-			merge := kept.machine.StateMachine.(*budget.Shard).ReadMergeState(patient.Digest(person.TokenDigests[0]))
-			state.mutex.Lock()
-			// The tokens that this shard has suspended together share no release that its log lacks.
-			for _, digest := range person.TokenDigests[min(max(1, int(merge.GetTokenCount())), len(person.TokenDigests)):] {
-				shard := patient.Digest(digest).GetShard(shardCount)
-				state.unmergedDigests[shard] = append(state.unmergedDigests[shard], digest)
+		for _, suspension := range state.suspensions[restored.id.GetIndex()] {
+			if !isSuspended(restored, suspension) {
+				keptDigest := suspension.State.KeptDigest
+				if len(keptDigest) == 0 {
+					keptDigest = suspension.TokenDigest
+				}
+				state.mutex.Lock()
+				isUnmergedByKept[patient.Digest(keptDigest)] = true
+				state.mutex.Unlock()
 			}
-			state.mutex.Unlock()
 		}
 		if shardCount > maxOpenShardCount {
-			kept.closeMachine()
+			restored.closeMachine()
 		}
 		return nil
 	})
+	for shard, suspensions := range state.suspensions {
+		for _, suspension := range suspensions {
+			if keptDigest := suspension.State.KeptDigest; len(keptDigest) > 0 && isUnmergedByKept[patient.Digest(keptDigest)] {
+				state.unmergedDigests[shard] = append(state.unmergedDigests[shard], suspension.TokenDigest)
+			}
+		}
+	}
+	return err
+}
+
+// isSuspended reports whether the open shard has applied suspension, or a later one of that token.
+func isSuspended(shard *group, suspension *statev1.UpdateMerge) bool {
+	merge := shard.machine.StateMachine.(*budget.Shard).ReadMergeState(patient.Digest(suspension.TokenDigest))
+	return merge.GetTokenCount() >= suspension.State.TokenCount
 }
 
 func (state *restoration) restoreShard(restored *group) error {
@@ -334,7 +345,7 @@ func (state *restoration) restoreShard(restored *group) error {
 	shard, unfinishedMergeCount := restored.machine.StateMachine.(*budget.Shard), 0
 	for _, suspension := range state.suspensions[index] {
 		digest := patient.Digest(suspension.TokenDigest)
-		if shard.ReadMergeState(digest).GetTokenCount() < suspension.State.TokenCount {
+		if !isSuspended(restored, suspension) {
 			// The shard rejects a token that a missing part of the archive enrolled.
 			_ = restored.tryCommand(&statev1.ShardCommand{Operation: &statev1.ShardCommand_UpdateMerge{UpdateMerge: suspension}}, answer)
 		}

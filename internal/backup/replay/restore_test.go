@@ -383,7 +383,7 @@ func TestMergeThatOneLogHasDeniesBothTokens(t *testing.T) {
 }
 
 // A merge finds an overlap only in spend that both tokens have.
-func TestBoundIsChargedToADuplicateOnlyIfTheKeptShardLacksItsMerge(t *testing.T) {
+func TestBoundIsChargedToADuplicateOnlyIfAShardLacksItsMerge(t *testing.T) {
 	lost := newLedger(t)
 	before := lost.getCut()
 	merge := &statev1.RecordMerge{KeptDigest: makeDigest(0, 1), DuplicateDigest: makeDigest(1, 1)}
@@ -406,6 +406,21 @@ func TestBoundIsChargedToADuplicateOnlyIfTheKeptShardLacksItsMerge(t *testing.T)
 			t.Errorf("%s: the kept token is charged %d and the duplicate's balance is %v, expected %d, and %d for a denied duplicate",
 				name, keptUnits, duplicate, boundUnits, test.expectedUnits)
 		}
+	}
+}
+
+// Shard 0 has the kept token and one duplicate, and shard 1 the other.
+func TestBoundIsChargedToADuplicateIfAnotherOnesShardLacksTheMerge(t *testing.T) {
+	lost := newLedger(t)
+	before := lost.getCut()
+	lost.applyToCatalog(&statev1.RecordMerge{KeptDigest: makeDigest(0, 1), DuplicateDigest: makeDigest(0, 2)})
+	person := lost.applyToCatalog(&statev1.RecordMerge{KeptDigest: makeDigest(0, 1), DuplicateDigest: makeDigest(1, 1)}).Person
+	for position, suspension := range budget.ListMergeSuspensions(person) {
+		lost.applyToShard(uint32(position/2), suspension)
+	}
+	restored, _ := lost.restoreWithBound(lost.getCut().replaceEnd(shardIDs[1], before), replay.Bound{AllowanceShare: 0.25})
+	if units := capacityUnits - restored.getBalance(0, 2).ChargedPriorSpendUnits; units != capacityUnits/4+shareUnits {
+		t.Errorf("the suspended duplicate is charged %d units, expected the bound and the share", units)
 	}
 }
 

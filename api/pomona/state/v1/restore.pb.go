@@ -36,8 +36,8 @@ type RestoreShard struct {
 	UnarchivedBillionths uint64 `protobuf:"varint,4,opt,name=unarchived_billionths,json=unarchivedBillionths,proto3" json:"unarchived_billionths,omitempty"`
 	// Set only if a part of the archive is missing.
 	Bound *StatedBound `protobuf:"bytes,5,opt,name=bound,proto3" json:"bound,omitempty"`
-	// With bound: the duplicates whose kept token's shard lacks the start of their
-	// merge. They are charged like any patient, and other duplicates nothing.
+	// With bound: the duplicates of each person of whose merge some shard lacks the
+	// start. They are charged like any patient, and other duplicates nothing.
 	UnmergedDigests [][]byte `protobuf:"bytes,6,rep,name=unmerged_digests,json=unmergedDigests,proto3" json:"unmerged_digests,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

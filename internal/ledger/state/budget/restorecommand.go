@@ -73,7 +73,7 @@ func (shard *Shard) restoreShard(command *statev1.RestoreShard) *statev1.ShardRe
 			shard.migratePriorSpend()
 		}
 	}
-	// A duplicate has been denied since an archived command, so it has no unarchived hold. But the kept token's bound may stand
+	// A duplicate has been denied since an archived command, so it has no unarchived hold. But another token's bound may stand
 	// for releases that had both, and a merge finds that overlap only in spend that both tokens have.
 	exempt := shard.duplicates.Clone()
 	for _, digest := range command.UnmergedDigests {

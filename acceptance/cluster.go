@@ -47,7 +47,7 @@ type server struct {
 	command, environment []string
 	exitErr              error // valid once exited is closed
 	nodeID               uint64
-	isReplaced           bool        // another ledger node has taken its place
+	hasLeft              bool        // the ledger node has been replaced or drained
 	process              *os.Process // nil while it is not running
 	exited               chan struct{}
 	exitExpected         atomic.Bool

@@ -73,7 +73,7 @@ func (run *run) restoreLedger(ctx context.Context) error {
 }
 
 // restoreFromArchive applies the restore on every node before it starts any, because "restore apply" refuses once the
-// restored ledger serves. A standby of the configuration or a replaced node may be refused as no member. The restored ledger
+// restored ledger serves. A standby of the configuration or a node that has left may be refused as no member. The restored ledger
 // does not serve if it lacks a member.
 func (cluster *cluster) restoreFromArchive(ctx context.Context) error {
 	if err := cluster.runCommand(ctx, "restore", "prepare", "--config", cluster.getPath("ledger-1.toml")); err != nil {
@@ -87,7 +87,7 @@ func (cluster *cluster) restoreFromArchive(ctx context.Context) error {
 		case err == nil:
 			members = append(members, node)
 		case isStandby && strings.Contains(message, "is a standby"),
-			(isStandby || node.isReplaced) && strings.Contains(message, "was not a member of the lost cluster"):
+			(isStandby || node.hasLeft) && strings.Contains(message, "was not a member of the lost cluster"):
 			log.Printf("  %s is no member of the restored ledger", node.name)
 		default:
 			return err

@@ -200,7 +200,7 @@ func (injector *injector) killAllServers(ctx context.Context) error {
 func (injector *injector) moveNode(source, destination *[]*server) *server {
 	index := injector.random.IntN(len(*source))
 	node := (*source)[index]
-	node.isReplaced = destination == &injector.removedNodes
+	node.hasLeft = destination == &injector.removedNodes || destination == &injector.drainedNodes
 	*source, *destination = slices.Delete(*source, index, index+1), append(*destination, node)
 	return node
 }

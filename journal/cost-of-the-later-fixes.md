@@ -1,7 +1,10 @@
 # What the fixes after the speed work cost
 
 The speed work ended with a doubt: `consortium.json` passed only one of three runs, and the periodic collapse of huge pages was a suspect. We removed that, fixed further bugs, and alternated with version 4 again.
-[Performance](../docs/performance.md#the-consortium) has the result: 785954f9 passed three runs of three, with 1.40, 1.43 and 1.56 CPU s a round against 1.75, 1.75 and 1.70.
+785954f9 passed three runs of three, with 1.40, 1.43 and 1.56 CPU s a round against 1.75, 1.75 and 1.70. Its transactions had a p99 of 71, 88 and 95 ms, against 89, 91 and 312.
+
+After the last fixes, 5727b01a took 0.80 of version 4's CPU time by the medians, against 0.82 before, so they show no cost either. [Performance](../docs/performance.md#the-consortium) has those runs.
+Its first run failed, with a p99 of 152 ms for transactions at 0.2% steal time. We did not find the cause. Version 4 missed that limit in two runs of the same series.
 
 The earlier series, on a busier host, follows. A value in parentheses is from a run that was invalid for the generator's lag.
 

@@ -70,3 +70,10 @@ Two tests have back what they had lost. Both read CPU time, which is no exact co
 | `TestLargeValuesReachEmptyReplica` | The CPU time of the fastest command is within the 10 s of a call, and that of the catch-up within the 60 s of a wait | 0.5 s and 1 s | A command of over 1 MiB spins for 11 s |
 
 One busy loop of under 6 s in a single addition still passes.
+
+## The last edits
+
+| Test | A second reader's verdict |
+| --- | --- |
+| `TestOutageOfEveryLocationLosesNothing` | As strict. It requires the cause of the operator's error, and no longer of a hospital's. |
+| The test of hung probes | Looser by design: it allows 100 in an hour instead of one, and adds the remount. |

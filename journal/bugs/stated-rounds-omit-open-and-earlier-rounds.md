@@ -18,5 +18,6 @@ but is lower for good if the study has once had no patient there. So the rule co
 
 **Cost.** If a shard has unsettled decisions, as under load, the rounds of that margin can be charged again, within the stated count. An open round is charged to everyone, and twice to those whom it held.
 The rule misses a study only if its last attempt took over 5 minutes longer than its timeouts allow, or the nodes' clocks differ by as much.
+By a model tester's reading, the same holds if a shard's last readable entry was archived over 5 minutes after it was applied, because its time is that of the archive. Nobody has reproduced that.
 
 Test: `TestStatedRoundsCoverWhatAShardLacks`.

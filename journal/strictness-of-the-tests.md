@@ -77,3 +77,5 @@ One busy loop of under 6 s in a single addition still passes.
 | --- | --- |
 | `TestOutageOfEveryLocationLosesNothing` | As strict. It requires the cause of the operator's error, and no longer of a hospital's. |
 | The test of hung probes | Looser by design: it allows 100 in an hour instead of one, and adds the remount. |
+| Acceptance, for a drained node | The check was wrong, and not the product. It now accepts either outcome for that node, which `TestDrainedNodeIsNoMemberOfARestore` covers. |
+| The tests of a reopened transfer | Stricter, but a closed transfer may be answered again, because the receiver now detects that. |

@@ -13,6 +13,11 @@ The second looked only at the kept token's shard. A third model tester took one 
 
 **Rejected.** Charging every duplicate makes a repeated merge of any earlier person count the bound twice. A rule in the merge cannot tell this duplicate from one that was enrolled after the restore.
 
+**Open.** A fourth model tester showed two remainders on real processes. If two tokens were merged after a third one's shard ends, and no log has the third's merge, the first duplicate stays exempt:
+merging the third with `--assume-unsampled` gave 0.199 for a true 0.224. And if a third token's merge races the backup, a long-denied duplicate bears the bound, so the person pays 9 shares instead of 4.
+That hit about 3% of persons who were merged during a backup, and comes from the last change. We kept it, because it errs on the safe side. Both need the time at which a duplicate was suspended, which no record has.
+We did not try to store it. `TestDuplicateBearsTheBoundOnlyIfSuspendedAfterAShardsEnd` is expected to fail.
+
 **Cost.** With over 64 shards, such a restore opens each shard once more.
 
 Tests: `TestBoundIsChargedToADuplicateOnlyIfAShardLacksItsMerge` and `TestBoundIsChargedToADuplicateIfAnotherOnesShardLacksTheMerge`.

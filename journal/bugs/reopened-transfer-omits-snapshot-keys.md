@@ -15,5 +15,6 @@ and the receiver aborts a transfer whose token changes. A nonce in each chunk wo
 The first chunk stays without pairs, because a receiver of version 4 checks no token, and the budget would otherwise expose it during an upgrade.
 
 **Cost.** One more round trip for each snapshot. A stray first request fences the few Raft messages that its sender has in flight, which Raft repeats.
+A receiver of version 4 stays exposed from the second chunk on, as it is to a source of its own version, if first requests are reordered before it is upgraded.
 
 Tests: `TestReopenedSourceOmitsNoSnapshotKeys`, `TestPartsOfTwoSourcesFormNoChunk` and `TestSnapshotRequestHasOnlyOneAnswer`. The first fails without the new token, and the first two without the check.

@@ -23,4 +23,4 @@ Relative to version 4 in the same series, the CPU time was 0.83 then, and is 0.8
 ## The simulation's seeds
 
 All nine replication workloads ran seeds 1 to 100,000, at de642cb6 but for seeds 6,501 to 10,000, which ran at 785954f9. [One seed failed](bugs/reopened-transfer-omits-snapshot-keys.md), which ended its batch of 50 in that workload.
-The whole range has not run again since that fix.
+After the fix, the whole range passed at 75481c38, with 2.4 million snapshots installed.
